@@ -18,7 +18,9 @@ PYTEST = scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && $(PYTHON) -m
 # A large machine runs independent steps side by side, each on cores of its own.
 AT_ONCE := --no-print-directory $(if $(IS_LARGE),--jobs --output-sync)
 on_cores = $(if $(IS_LARGE),taskset -c $(shell $(PYTHON) -c 'import os; print(*sorted(os.sched_getaffinity(0))[$(1)], sep=",")'))
-timed-test-clients timed-test-judge: CONFINED = $(call on_cores,:$(CORES) // 3)
+timed-test-side-files: CONFINED = $(call on_cores,$(CORES) // 3:2 * $(CORES) // 3)
+timed-test-dealt: CONFINED = $(call on_cores,2 * $(CORES) // 3:)
+timed-test-clients timed-test-judge timed-test-projections: CONFINED = $(call on_cores,:$(CORES) // 3)
 timed-test-long: CONFINED = $(call on_cores,$(CORES) // 3:)
 timed-test-defects: CONFINED = $(call on_cores,:$(CORES) // 2)
 timed-test-short: CONFINED = $(call on_cores,$(CORES) // 2:)
@@ -26,23 +28,47 @@ timed-test-short: CONFINED = $(call on_cores,$(CORES) // 2:)
 timed-lint-rust: CONFINED = nice -n 19
 TIMES := target/test-times
 LOGS := target/test-logs
+FAULT_REPORTS := target/faults/*/report.txt
 CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast --
 # These take minutes each. Left to their place in the alphabet, they would start late and end alone.
 LONG_TESTS := coverage:: random:: sql::intervals::
-# These wait a limited time for work that gives way to every other program, or must catch a node at one moment.
-SERIAL_TESTS := greedy:: projections:: nested::a_projection_ exact_only::a_query_ends_though_ loading::a_coordinator_that_is_paused_
+# These wait a limited time for work that gives way to every other program. Each list runs in turn, on cores of its own.
+projections_TESTS := projections::
+side-files_TESTS := side_files::
+dealt_TESTS := dealt:: nested::a_projection_
+LAYOUTS := projections side-files dealt
+# These judge memory, which follows the cores, or must catch a node at one moment.
+serial_TESTS := greedy:: exact_only::a_query_ends_though_ loading::a_coordinator_that_is_paused_
+SERIAL_TESTS := $(foreach list,$(LAYOUTS) serial,$($(list)_TESTS))
 # Fresh cases are for `make fuzz`. Here they would fail a change for a bug that it did not bring.
 test-%: export PROPTEST_RNG_SEED ?= 1
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
+QUICK_FLAGS := --profile quick --workspace --locked
 
-.PHONY: build wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
-.PHONY: python-tools test-steps test-serial test-wide test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
-.PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-rows bench-segments bench-trickle bench-workers fuzz
+.PHONY: build check quick wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
+.PHONY: python-tools test-steps $(addprefix test-,$(LAYOUTS)) test-serial test-wide test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
+.PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-corrections bench-fairness bench-feed bench-import bench-joins bench-laying-out bench-load bench-lookup
+.PHONY: bench-usable
+.PHONY: bench-bursts bench-by-value bench-everyday bench-limits bench-masks bench-pricing bench-questions bench-rounds bench-rows bench-scan bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
 	cargo build $(CARGO_FLAGS)
+
+# Whether everything compiles, tests included, without building it.
+check:
+	@scripts/install-tools build lint
+	cargo clippy --workspace --locked --all-targets
+
+# Some tests, on a build that is quick to make. With no T, only the build, as target/quick/ballpark.
+#   make quick T=tests/defects/test_joins.py    arguments of pytest
+#   make quick T=projections::                  a part of the names of Rust tests
+#   make quick T=loading:: IN="--test cluster"  the same, without compiling the other tests
+quick: export BALLPARK_BINARY = $(CURDIR)/target/quick/ballpark
+quick: tools
+	cargo build $(QUICK_FLAGS)
+	$(if $(T),$(if $(filter tests/%,$(T)),$(PYTEST),cargo test $(QUICK_FLAGS) $(or $(IN),--tests) -- --test-threads $(TEST_THREADS)) $(T))
 
 # The Python client and the binary as one file, in target/wheels.
 wheel:
@@ -50,7 +76,7 @@ wheel:
 	.tools/wheel/bin/maturin build --release
 
 tools: python-tools
-	@scripts/install-tools build test
+	@scripts/install-tools build test dbt
 
 python-tools:
 	@scripts/install-tools python
@@ -69,23 +95,26 @@ lint-python: python-tools
 test:
 	@scripts/install-tools build lint
 	@echo "Building, and then testing. Steps that run side by side show their output when they end."
-	@rm -rf $(TIMES) $(LOGS) && mkdir -p $(LOGS)
+	@rm -rf $(TIMES) $(LOGS) $(FAULT_REPORTS) && mkdir -p $(LOGS)
 	@$(MAKE) --no-print-directory test-steps; status=$$?; \
 	awk '/FAILED/ { print "$(LOGS)/" $$1 }' $(TIMES) | xargs --no-run-if-empty tail --verbose --lines 150 | cut -c -400; \
+	grep --no-messages --after-context 1 BROKEN $(FAULT_REPORTS) | cut -c -400; \
 	echo; cat $(TIMES); exit $$status
 
-# The steps of the first line judge time limits, so each has the machine to itself. A step that fails stops no later test.
+# The steps of the last line judge time limits, so each has the machine to itself. A step that fails stops no later test.
 test-steps:
 	@$(MAKE) $(AT_ONCE) timed-tools timed-lint-rust timed-build-tests
 	@status=0; \
-	$(MAKE) --no-print-directory --keep-going timed-lint-python $(addprefix timed-test-,faults apart wide serial) || status=1; \
+	$(MAKE) --no-print-directory timed-lint-python || status=1; \
+	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,short defects) || status=1; \
 	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,long clients judge) || status=1; \
-	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,short defects) && exit $$status
+	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,$(LAYOUTS)) || status=1; \
+	$(MAKE) --no-print-directory --keep-going $(addprefix timed-test-,faults apart wide serial) && exit $$status
 
 timed-%: SHELL := bash
 timed-%:
 	@mkdir -p $(LOGS); set -o pipefail; $(CONFINED) $(MAKE) --no-print-directory $* 2>&1 | tee $(LOGS)/$*; status=$$?; \
-	printf '%-14s %4d s %s\n' $* $$SECONDS "$$([ $$status = 0 ] || echo FAILED)" | tee -a $(TIMES); \
+	printf '%-16s %4d s %s\n' $* $$SECONDS "$$([ $$status = 0 ] || echo FAILED)" | tee -a $(TIMES); \
 	exit $$status
 
 # The steps of `make test`. Each expects those before it.
@@ -95,8 +124,8 @@ build-tests:
 test-long:
 	$(CARGO_TEST) --test-threads $(TEST_THREADS) $(LONG_TESTS) $(SERIAL_TESTS:%=--skip %)
 
-test-serial:
-	$(CARGO_TEST) --test-threads 1 $(SERIAL_TESTS)
+$(addprefix test-,$(LAYOUTS) serial): test-%:
+	$(CARGO_TEST) --test-threads 1 $($*_TESTS)
 
 test-short:
 	$(CARGO_TEST) --test-threads $(TEST_THREADS) $(addprefix --skip ,$(LONG_TESTS) $(SERIAL_TESTS))
@@ -106,11 +135,11 @@ test-clients:
 
 # These wait for half of their time, which leaves room for the work that nodes do in the background.
 test-defects:
-	$(PYTEST) --numprocesses $(call runners,$(CORES),2) --dist worksteal tests/defects -m "not apart and not wide"
+	$(PYTEST) --numprocesses $(call runners,$(CORES),2) --dist worksteal tests/defects -m "not apart and not wide and not speed"
 
 # Each runner keeps to two cores of its own.
 test-apart:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "apart and not wide"
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "apart and not wide and not speed"
 
 # And here to five.
 test-wide:
@@ -159,6 +188,35 @@ bench-catalog: tools
 	cargo build $(CARGO_FLAGS) --bins --example phantoms
 	ETCD_QUOTA_BACKEND_BYTES=8589934592 .tools/venv/bin/python tests/bench_catalog.py
 
+bench-bursts: build tools
+	.tools/venv/bin/python tests/bench_bursts.py 5e6 500 2000
+
+bench-corrections: build tools
+	.tools/venv/bin/python tests/bench_corrections.py $(or $(SIZES),1e8 1e9) --feed 600
+
+# It takes an hour.
+bench-feed: build tools
+	.tools/venv/bin/python tests/bench_feed.py
+
+bench-masks: build tools
+	.tools/venv/bin/python tests/bench_masks.py 1e8
+
+bench-pricing: build tools
+	.tools/venv/bin/python tests/bench_pricing.py $(or $(SIZES),2e5 2e7)
+
+bench-questions: build tools
+	.tools/venv/bin/python tests/bench_questions.py $(or $(EVENTS),2e7)
+
+bench-everyday: build tools
+	.tools/venv/bin/python tests/bench_pricing.py --everyday $(or $(SIZES),2e5 2e7)
+
+bench-rounds: build tools
+	.tools/venv/bin/python tests/bench_rounds.py 2e7 64x128 64x1024
+
+# The limits of speed that are written as tests, each on two cores.
+bench-limits: build tools
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m speed
+
 bench-fairness: build tools
 	.tools/venv/bin/python tests/bench_fairness.py
 
@@ -169,6 +227,9 @@ bench-joins: tools
 	cargo build $(CARGO_FLAGS) --bins --example false_positives
 	.tools/venv/bin/python tests/bench_joins.py
 
+bench-laying-out: build tools
+	.tools/venv/bin/python tests/bench_laying_out.py 4e7 34 64
+
 bench-load: build tools
 	.tools/venv/bin/python tests/bench_load.py 100e6 --workers 3
 
@@ -176,8 +237,17 @@ bench-lookup: build tools
 	.tools/venv/bin/python tests/bench_lookup.py 5e6 --workers 64 --hosts 4 --partitions 512
 
 # Needs 20 GB of memory if TMPDIR is /dev/shm.
+bench-by-value: build tools
+	.tools/venv/bin/python tests/bench_by_value.py 1e8
+
+bench-usable: build tools
+	.tools/venv/bin/python tests/bench_usable.py 1e8 1e9
+
 bench-rows: build tools
 	.tools/venv/bin/python tests/bench_rows.py 1e8 1e9
+
+bench-scan: build tools
+	.tools/venv/bin/python tests/bench_scan.py 1e8
 
 # Needs root, and 20 GB of memory.
 bench-segments: build tools

@@ -65,6 +65,18 @@ def measure(cluster: LocalCluster, small_load: Path) -> None:
     print(f"  it holds {cluster.memory(coordinator(cluster)) >> 20} MiB")
 
 
+def watch_size(cluster: LocalCluster, small_load: Path, seconds: float) -> None:
+    """A quiet cluster: each small load leads to one more checkpoint."""
+    sizes = []
+    for tick in range(int(4 * seconds)):
+        if tick % 80 == 0:
+            cluster.run("load", "events", small_load)
+        sizes += [size["bytes"] >> 20] if (size := cluster.status().get("catalog_size")) else []
+        time.sleep(0.25)
+    files = [path.stat().st_size >> 20 for path in cluster.folder.glob("data/catalog-*/**/snap/db")]
+    print(f"  the catalog takes {min(sizes, default=0)} to {max(sizes, default=0)} MiB, and etcd's files {files}")
+
+
 def stop(cluster: LocalCluster) -> None:
     process = psutil.Process(coordinator(cluster)["pid"])
     os.kill(process.pid, signal.SIGKILL)
@@ -89,8 +101,10 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, default=1024)
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--catalog", default="etcd")
+    parser.add_argument("--quiet-seconds", type=float, default=0, help="watch its size, with a short history")
     options = parser.parse_args()
     flags = f"--workers {options.workers} --partitions {options.partitions} --copies 2 --catalog {options.catalog}"
+    flags += " --coordinator-flag=--history-seconds=15" * bool(options.quiet_seconds)
     with LocalCluster(f"{flags} --layout fixed") as cluster:
         cluster.load("events", events(1200 * options.partitions, options.columns), "--shard-key id --time-column day")
         small_load = cluster.folder / "small.parquet"
@@ -105,7 +119,10 @@ def main() -> None:
             start(cluster)
             # The witnesses have yet to be sent the checkpoint, and a load waits for that.
             cluster.run("load", "events", small_load)
-            measure(cluster, small_load)
+            if not options.quiet_seconds:
+                measure(cluster, small_load)
+            elif is_large:
+                watch_size(cluster, small_load, options.quiet_seconds)
 
 
 if __name__ == "__main__":

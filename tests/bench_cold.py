@@ -42,6 +42,7 @@ LAYOUTS = {
     "carrier_quotes": "--shard-key quote_id --time-column quoted_at",
     "tariffs": "--shard-key tariff_id",
 }
+SUFFIXES = (".segment", ".cached", ".side")
 MIB = 1 << 20
 PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
 
@@ -95,14 +96,14 @@ def own_disk(read_ahead_kb: int) -> Iterator[Disk]:
 
 
 def segments(cluster: LocalCluster) -> list[Path]:
-    return [*cluster.folder.rglob("*.segment"), *cluster.folder.rglob("*.cached")]
+    return [path for suffix in SUFFIXES for path in cluster.folder.rglob(f"*{suffix}")]
 
 
 def unmap(pid: int) -> None:
     """Dropping the page cache spares what a process has mapped."""
     process, libc = os.pidfd_open(pid), ctypes.CDLL(None)
     for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
-        if line.endswith((".segment", ".cached")):
+        if line.endswith(SUFFIXES):
             start, end = (int(address, 16) for address in line.split()[0].split("-"))
             span = (ctypes.c_size_t * 2)(start, end - start)
             libc.syscall(PROCESS_MADVISE, process, span, ctypes.c_size_t(1), MADV_PAGEOUT, 0)
@@ -151,9 +152,14 @@ def load(cluster: LocalCluster, options: argparse.Namespace) -> None:
     run(BINARY, "generate", "--events", options.events, "--out", files, *["--wide"] * options.wide)
     for table, flags in LAYOUTS.items():
         flags = flags.replace("--shard-key quote_id", "") if options.at_random else flags
+        if options.side_files and table == "shipment_events":
+            flags = flags.replace("quote_id", "event_id")
         cluster.run("load", table, *sorted((files / table).iterdir()), *flags.split())
     shutil.rmtree(files)
     settle(cluster)
+    if options.side_files:
+        list(cluster.updates(QUERIES["headline"], until=0.5))
+        settle(cluster)
 
 
 def settle(cluster: LocalCluster) -> None:
@@ -194,6 +200,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--events", default="100e6")
     parser.add_argument("--wide", action="store_true", help="rows of 60 columns and 1.4 KB")
     parser.add_argument("--at-random", action="store_true", help="no shard key, and so no joins")
+    parser.add_argument("--side-files", action="store_true", help="events by their own key, with the quotes beside them")
     parser.add_argument("--shared", action="store_true", help="keep each partition with one holder")
     parser.add_argument("--share", type=float, default=0.08, help="about how much of its rows a run reads")
     parser.add_argument("--read-ahead-kb", type=int, default=128)
@@ -205,6 +212,8 @@ def parse() -> argparse.Namespace:
 
 if __name__ == "__main__":
     options = parse()
+    if options.side_files:
+        os.environ.update(BALLPARK_LAYOUT="auto", BALLPARK_REPLICATED_ROWS="1000000")
     os.environ.setdefault("BALLPARK_LAYOUT", "fixed")
     os.environ["BALLPARK_SHARE_READS"] = str(options.shared).lower()
     with own_disk(options.read_ahead_kb) as disk, LocalCluster(options.cluster) as cluster:

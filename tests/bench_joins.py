@@ -1,4 +1,4 @@
-"""What joins move, on a cluster of six workers: `bench_joins.py [SECTION...]`. It prints docs/joins.md's tables.
+"""What joins move, on a cluster of six workers: `bench_joins.py [SECTION...]`. It prints a table for each.
 
 Bytes are the kernel's count of what each node received from the others, so filters, requests, repeated work and
 TLS are all in them. Every answer is checked against DuckDB, and a missed target fails the run.
@@ -26,7 +26,6 @@ SHAPES = {
     "cached": [],
     "gathered": ["cached_lookups", "sought_lookups", "partitioned_lookups", "shuffled_joins"],
     "partitioned": ["cached_lookups", "sought_lookups", "gathered_lookups", "shuffled_joins"],
-    "sought": ["cached_lookups", "gathered_lookups", "shuffled_joins"],
     "shuffled": ["cached_lookups", "gathered_lookups", "sought_lookups"],
 }
 missed: list[str] = []

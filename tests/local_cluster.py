@@ -16,11 +16,11 @@ BINARY = os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")
 
 
 class LocalCluster:
-    """Use it in a `with`. `flags` go to `ballpark cluster up`, and its files under TMPDIR."""
+    """Use it in a `with`. `flags` go to `ballpark cluster up`, and its files under TMPDIR, or in a `kept` folder."""
 
-    def __init__(self, flags: str) -> None:
+    def __init__(self, flags: str, kept: Path | None = None) -> None:
         self._scratch = tempfile.TemporaryDirectory(prefix="ballpark-")
-        self.folder = Path(self._scratch.name)
+        self.folder = kept or Path(self._scratch.name)
         self.duckdb = duckdb.connect(config={"threads": 4, "memory_limit": "4GB", "temp_directory": ""})
         self.duckdb.execute("SET enable_progress_bar = false")
         self.manage("up", *flags.split())

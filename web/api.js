@@ -42,6 +42,10 @@ export const saved = async () => (await request('GET', 'saved')).json();
 export const save = (name, query) =>
   request('PUT', `saved/${encodeURIComponent(name)}`, { body: JSON.stringify(query) });
 export const unsave = (name) => request('DELETE', `saved/${encodeURIComponent(name)}`);
+export async function upload(table, file, reading) {
+  const options = new URLSearchParams(Object.entries(reading).filter(([, value]) => value));
+  return (await request('POST', `tables/${encodeURIComponent(table)}/upload?${options}`, { body: file })).json();
+}
 export const focus = (id, groups) =>
   request('PUT', `query/${encodeURIComponent(id)}/focus`, { body: JSON.stringify(groups) });
 export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}`);
@@ -50,13 +54,15 @@ export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}
  * A query's updates, resumed if the connection breaks or falls silent. Meanwhile the last one is repeated with
  * `disconnected` set. Aborting `signal` cancels it. Given its `last` update, a query that has ended carries on.
  *
- * Each says in `judged` which groups were being asked about when its rows came.
+ * Each says in `judged` which groups and columns were being asked about when its rows came, in `askedAt` which moment of the tables
+ * it is of, and in `isCarriedOn` whether that is the moment of a run that had ended.
  *
  * A change is never resumed. Closing its connection would leave open whether it was committed, so its cancel is a
  * request of its own, and its last update says which of the two came first.
  */
 export async function* updates(query, signal, last) {
   let [heardAt, patience] = [undefined, SILENCE_MS];
+  const moment = { askedAt: last?.askedAt ?? Date.now(), isCarriedOn: Boolean(last) };
   const isChange = () => mayBeChange(query.sql, last);
   // The browser may send a request twice. With a nonce, a change is made only once.
   if (isChange()) query = { ...query, ...(await (await request('POST', 'nonce', { signal })).json()) };
@@ -90,7 +96,7 @@ export async function* updates(query, signal, last) {
         const isReplay = update.resume === resume && !update.rows.length && update.state !== 'exact';
         last = isReplay
           ? { ...last, state: update.state, unreachable: update.unreachable }
-          : { ...update, judged: { largest: query.largest, focus: query.focus } };
+          : { ...update, ...moment, judged: { largest: query.largest, share: query.share, columns: query.columns, focus: query.focus } };
         [heardAt, patience] = [Date.now(), isReplay ? patience : SILENCE_MS];
         yield last;
         if (isFinal(update)) return;

@@ -1,60 +1,78 @@
 // The answer itself, with its intervals: lines in bands over a date, and bars with whiskers over anything else.
+// No row is dropped unsaid. What does not fit is named below the chart, and is on its next page.
 
+import { Bars } from './bars.js';
 import { count, isBounded, isEstimate, isNumeric } from './digits.js';
 import { byId, element, visible } from './dom.js';
-import { axis, colour, fit, valueAxis } from './plot.js';
+import { lines } from './lines.js';
+import { fit } from './plot.js';
+import { keyOf, label } from './series.js';
 import { uPlot } from './vendor/libraries.js';
 
-const MOST_BARS = 40;
-/** Told apart by the colour-blind too. */
-const LINE_COLOURS = ['#0072b2', '#d55e00', '#009e73', '#cc79a7', '#e69f00', '#56b4e9', '#555555'];
+const ROWS_LOOKED_AT = 1000;
 
-const isTime = (column) => /DATE|TIMESTAMP/.test(column.type);
-const label = (cells) => visible(cells.map((cell) => `${cell ?? 'NULL'}`).join(', '));
+const distinct = (rows, keys) => new Set(rows.map((row) => keyOf(row, keys))).size;
+const tellApart = (keys, rows) => distinct(rows, keys) === rows.length;
 
-/** High, low and value. An estimate without bounds may be wild, and is left out. */
-function span(cell) {
-  if (isEstimate(cell)) return isBounded(cell) ? [cell.high, cell.low, cell.value] : [null, null, null];
-  return Array(3).fill(cell !== null && Number.isFinite(Number(cell)) ? Number(cell) : null);
+/** A month or a day is often a text, as `strftime` writes it. */
+function isTime(at, { columns, rows }) {
+  const isDate = (text) => /^\d{4}-(0[1-9]|1[0-2])(-\d\d)?$/.test(text) && !Number.isNaN(Date.parse(text));
+  if (columns[at].type !== 'VARCHAR') return /DATE|TIMESTAMP/.test(columns[at].type);
+  return rows.length > 0 && rows.every((row) => isDate(row[at]));
 }
 
-const tellApart = (keys, rows) => new Set(rows.map((row) => label(keys.map((at) => row[at])))).size === rows.length;
+/** With no estimates to mark the measures: one that is not named like a key, not first, has fractions, varies most, or is last. */
+function likeliestMeasure(numbers, { columns, rows }) {
+  const some = rows.slice(0, ROWS_LOOKED_AT);
+  const signs = (at) => [
+    !/(^|[_ .])(id|key|code|year|quarter|month|week|day|hour)$/i.test(columns[at].name),
+    at > 0,
+    !/INT/.test(columns[at].type),
+    distinct(some, [at]),
+    at,
+  ];
+  const ranked = numbers.map(signs).sort((a, b) => a.reduce((order, sign, place) => order || b[place] - sign, 0));
+  return ranked[0]?.at(-1);
+}
 
 /** With no estimates to mark the measures, the keys are the names and times before this one, and the leading columns that tell rows apart. */
-function keysAmong(candidates, measure, { columns, rows }) {
-  const names = candidates.filter((at) => !isNumeric(columns[at]));
-  const named = names.filter((at) => at < measure || at === names[0] || isTime(columns[at]));
+function keysAmong(candidates, measure, update) {
+  const names = candidates.filter((at) => !isNumeric(update.columns[at]));
+  const named = names.filter((at) => at < measure || at === names[0] || isTime(at, update));
   const leading = (count) => candidates.filter((at, place) => place < count || named.includes(at));
   const choices = candidates.map((_, count) => leading(count)).filter((keys) => keys.length);
-  return choices.find((keys) => tellApart(keys, rows)) ?? candidates;
+  return choices.find((keys) => tellApart(keys, update.rows)) ?? candidates;
 }
 
 export class Chart {
   box = byId('chart-area');
+  bars = new Bars();
 
   constructor() {
     fit(this.box, () => this.chart);
+    const change = (choice) => Object.assign(this, choice).draw(this.trail);
+    byId('chart-measure').onchange = ({ target }) => change({ chosen: Number(target.value), page: 0 });
+    byId('chart-back').onclick = () => change({ page: this.page - 1 });
+    byId('chart-on').onclick = () => change({ page: this.page + 1 });
   }
 
   draw(trail) {
-    const [{ columns, state }, { rows }] = [trail.last, trail];
-    const numbers = columns.flatMap((column, at) => (isNumeric(column) ? [at] : []));
-    const measures = trail.measures.size
-      ? [...trail.measures]
-      : numbers.filter((at) => at > 0 || numbers.length === 1).reverse();
-    const measure = measures.includes(trail.followedColumn()) ? trail.followedColumn() : measures[0];
-    this.box.hidden = measure === undefined;
+    if (trail !== this.trail) Object.assign(this, { trail, chosen: undefined, page: 0 });
+    const [{ columns }, { rows }] = [trail.last, trail];
+    const measure = this.measure(trail);
+    this.box.hidden = byId('chart-controls').hidden = measure === undefined;
     if (this.box.hidden) return byId('chart-caption').replaceChildren('There are no numbers to chart.');
 
-    const rest = columns.flatMap((_, at) => (at === measure || trail.measures.has(at) ? [] : [at]));
-    const keys = trail.measures.size ? rest : keysAmong(rest, measure, trail.last);
-    const time = keys.find((at) => isTime(columns[at]));
+    const candidates = trail.keys.filter((at) => at !== measure);
+    const keys = trail.measures.size ? candidates : keysAmong(candidates, measure, trail.last);
+    const time = keys.find((at) => isTime(at, trail.last));
     const others = keys.filter((at) => at !== time);
+    const turnTo = (pages) => this.turnWithin(pages);
     // A line has room for one row at each moment.
-    const { kind, data, options, notes } =
+    const { kind, data, options, notes, rest } =
       time === undefined || !tellApart(keys, rows)
-        ? this.bars(rows, keys, measure, state === 'exact')
-        : lines(rows, time, others, measure);
+        ? this.bars.of(trail, keys, measure, turnTo)
+        : lines(rows, time, others, measure, turnTo);
     const unbounded = rows.filter((row) => isEstimate(row[measure]) && !isBounded(row[measure])).length;
     if (unbounded) notes.push(`${count(unbounded, 'row')} without bounds, left out`);
     const by = keys.length ? ` by ${label(keys.map((at) => columns[at].name))}` : '';
@@ -63,10 +81,12 @@ export class Chart {
       element('b', {}, title),
       ...notes.map((note) => element('span', {}, note)),
     );
+    Object.assign(byId('chart-rest'), { textContent: rest, title: rest });
     Object.assign(this.box, { role: 'img', ariaLabel: `A chart of ${title}` });
 
     if (kind === this.kind) return this.chart.setData(data);
     this.chart?.destroy();
+    byId('chart-pointed').textContent = '';
     const size = { width: this.box.clientWidth, height: this.box.clientHeight };
     this.chart = new uPlot(
       { ...size, legend: { show: false }, cursor: { show: false }, ...options },
@@ -76,104 +96,27 @@ export class Chart {
     this.kind = kind;
   }
 
-  bars(rows, keys, measure, isExact) {
-    const shown = rows.slice(0, MOST_BARS);
-    const spans = shown.map((row) => span(row[measure]));
-    this.labels = shown.map((row) => label(keys.map((at) => row[at])).slice(0, 18));
-    const tone = colour(isExact ? '--exact' : '--estimate');
-    const hidden = { paths: () => null, points: { show: false } };
-    const isCrowded = () =>
-      this.labels.length * 8 * Math.max(...this.labels.map((it) => it.length + 1)) > this.box.clientWidth;
-    return {
-      kind: `bars ${isExact}`,
-      notes: rows.length > MOST_BARS ? [`the first ${MOST_BARS} of ${count(rows.length, 'row')}`] : [],
-      data: [shown.map((_, at) => at), ...[0, 1, 2].map((part) => spans.map((span) => span[part]))],
-      options: {
-        scales: {
-          x: { time: false, range: (chart) => [-0.5, chart.data[0].length - 0.5] },
-          y: { range: (_, least, most) => uPlot.rangeNum(Math.min(least, 0), Math.max(most, 0), 0.05, true) },
-        },
-        axes: [
-          {
-            ...axis(),
-            grid: { show: false },
-            splits: (chart) => chart.data[0],
-            values: () => this.labels,
-            rotate: () => (isCrowded() ? -60 : 0),
-            size: () => (isCrowded() ? 30 + 6 * Math.max(...this.labels.map((it) => it.length)) : 40),
-          },
-          valueAxis(),
-        ],
-        series: [
-          {},
-          hidden,
-          hidden,
-          { ...hidden, paths: uPlot.paths.bars({ size: [0.7, 90] }), fill: `${tone}55`, stroke: tone },
-        ],
-        hooks: { draw: isExact ? [] : [drawWhiskers] },
-      },
-    };
-  }
-}
+  /** The column to draw. The menu offers the others. */
+  measure(trail) {
+    const { columns } = trail.last;
+    const numbers = columns.flatMap((column, at) => (isNumeric(column) ? [at] : []));
+    const measures = trail.measures.size ? [...trail.measures] : numbers;
+    const followed = trail.measures.has(trail.followedColumn()) ? trail.followedColumn() : measures[0];
+    const measure = this.chosen ?? (trail.measures.size ? followed : likeliestMeasure(numbers, trail.last));
 
-function drawWhiskers(chart) {
-  const [{ ctx }, [places, highs, lows]] = [chart, chart.data];
-  const cap = Math.min(8 * devicePixelRatio, chart.bbox.width / places.length / 4);
-  const path = new Path2D();
-  for (const place of places.filter((place) => highs[place] !== null)) {
-    const x = chart.valToPos(place, 'x', true);
-    const [top, bottom] = [highs, lows].map((ends) => chart.valToPos(ends[place], 'y', true));
-    for (const [from, to] of [
-      [
-        [x, top],
-        [x, bottom],
-      ],
-      [
-        [x - cap, top],
-        [x + cap, top],
-      ],
-      [
-        [x - cap, bottom],
-        [x + cap, bottom],
-      ],
-    ]) {
-      path.moveTo(...from);
-      path.lineTo(...to);
-    }
+    // A menu that was filled again at each update would close under the pointer.
+    const [menu, names] = [byId('chart-measure'), measures.map((at) => [visible(columns[at].name), at])];
+    if (`${names}` !== this.offered) menu.replaceChildren(...names.map(([name, at]) => new Option(name, at)));
+    if (menu.value !== `${measure}`) menu.value = measure;
+    [this.offered, byId('chart-choice').hidden] = [`${names}`, measures.length < 2];
+    return measure;
   }
-  ctx.save();
-  Object.assign(ctx, { strokeStyle: colour('--ink'), lineWidth: 1.5 * devicePixelRatio });
-  ctx.stroke(path);
-  ctx.restore();
-}
 
-/** A line for each value of the other keys. */
-function lines(rows, time, others, measure) {
-  const moment = (row) => Date.parse(row[time].length > 10 ? `${row[time]}Z` : row[time]) / 1000;
-  const dated = rows.filter((row) => row[time] !== null && Number.isFinite(moment(row)));
-  const groups = Map.groupBy(dated, (row) => label(others.map((at) => row[at])));
-  const names = [...groups.keys()].slice(0, LINE_COLOURS.length).sort();
-  const moments = [...new Set(dated.map(moment))].sort((a, b) => a - b);
-  const parts = names.flatMap((name) => {
-    const spans = new Map(groups.get(name).map((row) => [moment(row), span(row[measure])]));
-    return [0, 1, 2].map((part) => moments.map((at) => spans.get(at)?.[part] ?? null));
-  });
-  const edge = { width: 0, stroke: '#0000', points: { show: false } };
-  const key = (name, at) =>
-    element('span', {}, element('i', { style: `background: ${LINE_COLOURS[at]}` }), name);
-  return {
-    kind: `lines ${names.length}`,
-    notes: [
-      ...(others.length ? names.map(key) : []),
-      ...(dated.length < rows.length ? [`${count(rows.length - dated.length, 'row')} without a date, left out`] : []),
-      ...(groups.size > names.length ? [`${names.length} of ${count(groups.size, 'line')}`] : []),
-    ],
-    data: [moments, ...parts],
-    options: {
-      tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), 'Etc/UTC'),
-      axes: [axis(), valueAxis()],
-      series: [{}, ...names.flatMap((_, at) => [edge, edge, { stroke: LINE_COLOURS[at], width: 2 }])],
-      bands: names.map((_, at) => ({ series: [3 * at + 1, 3 * at + 2], fill: `${LINE_COLOURS[at]}33` })),
-    },
-  };
+  /** Returns the page to draw, of so many. */
+  turnWithin(pages) {
+    this.page = Math.max(0, Math.min(this.page, pages - 1));
+    Object.assign(byId('chart-back'), { hidden: pages < 2, disabled: this.page === 0 });
+    Object.assign(byId('chart-on'), { hidden: pages < 2, disabled: this.page >= pages - 1 });
+    return this.page;
+  }
 }

@@ -58,6 +58,17 @@ export class Editor {
     this.view.focus();
   }
 
+  /** Selects the word that an error points to, if the editor still has the SQL that failed. */
+  markError(sql, message) {
+    const [, line, column] = message.match(/line:? (\d+), column:? (\d+)/i) ?? [];
+    if (!line || this.text.trimEnd() !== sql) return;
+    const before = sql.split('\n').slice(0, line);
+    before.push([...before.pop()].slice(0, column - 1).join(''));
+    const anchor = before.join('\n').length;
+    const head = anchor + this.text.slice(anchor).match(/^([\p{L}\p{N}_.]+|.?)/u)[0].length;
+    this.view.dispatch({ selection: { anchor, head }, scrollIntoView: true });
+  }
+
   learn(tables) {
     const schema = Object.fromEntries(
       tables.map(({ name, columns }) => [name, columns.map((column) => column.name)]),

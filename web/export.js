@@ -1,4 +1,5 @@
-// A result as CSV. An estimated column is followed by its bounds, and the file's name says which it is.
+// The rows that are shown, as CSV. An estimated column is followed by its bounds. The file's name says whether it is
+// exact, and whether it is only part of the result.
 
 import { isEstimate, isNumeric } from './digits.js';
 import { element } from './dom.js';
@@ -6,7 +7,9 @@ import { element } from './dom.js';
 /** A spreadsheet would run text that looks like a formula. */
 const text = (value) => `"${value.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
 
-export function download({ columns, rows, state }) {
+export function download({ last: { columns, state, groups, rows: sent }, rows }) {
+  const all = state === 'exact' ? sent.length : Math.max(groups, sent.length);
+  const part = rows.length < all ? `-${rows.length}-of-${all}-rows` : '';
   const names = columns.flatMap(({ name }, at) =>
     isEstimate(rows[0]?.[at] ?? null) ? [name, `${name}_low`, `${name}_high`] : name,
   );
@@ -18,6 +21,6 @@ export function download({ columns, rows, state }) {
     (line) => `${line.join(',')}\n`,
   );
   const href = URL.createObjectURL(new Blob(lines, { type: 'text/csv' }));
-  element('a', { href, download: `ballpark-${state === 'exact' ? 'exact' : 'estimate'}.csv` }).click();
+  element('a', { href, download: `ballpark-${state === 'exact' ? 'exact' : 'estimate'}${part}.csv` }).click();
   URL.revokeObjectURL(href);
 }

@@ -36,7 +36,7 @@ export class Grid {
   draw(trail) {
     if (trail !== this.trail) [this.view.scrollTop, byId('find').value] = [0, ''];
     this.trail = trail;
-    const [{ columns }, { rows, order }] = [trail.last, trail];
+    const [{ columns, provisional, state }, { rows, order }] = [trail.last, trail];
     const total = Math.min(rows.length, MAX_ROWS);
     const first = Math.max(0, Math.min(Math.floor(this.view.scrollTop / ROW_HEIGHT), total - 1));
     const shown = rows.slice(
@@ -47,7 +47,7 @@ export class Grid {
     const widest = columns.length > 1 ? WIDEST : WIDEST_ALONE;
     const layouts = columns.map((column, at) =>
       layout(
-        column,
+        provisional?.[at] && state !== 'exact' ? { ...column, name: `${column.name} (so far)` } : column,
         shown.map((row) => row[at]),
         trail.measures.has(at),
         isWide && trail.measures.has(at) ? WIDEST_OVER_ESTIMATES : widest,

@@ -9,13 +9,14 @@ import { draftOf, keepDraft } from './draft.js';
 import { Editor } from './editor.js';
 import { download } from './export.js';
 import { Grid } from './grid.js';
-import { remember } from './history.js';
+import { keepStopped, remember, stoppedOf } from './history.js';
 import { Plot } from './plot.js';
 import { Saved } from './saved.js';
 import { askToSignIn, expireLink, takeFromAddress, wireSession } from './session.js';
 import { drawSidebar } from './sidebar.js';
-import { chooseTarget } from './target.js';
+import { chooseTarget, chosenTarget } from './target.js';
 import { Trail } from './trail.js';
+import { wireUpload } from './upload.js';
 import { announce, drawVerdict } from './verdict.js';
 
 /** A live coordinator gives the status in about a second, even if no other node answers. */
@@ -47,6 +48,7 @@ function redraw() {
     byId('carry-on').hidden = !isInexact || Boolean(running) || api.mayBeChange(query.sql, trail.last);
     byId('run').disabled = isChanging();
     drawSource(hasTable);
+    byId('unfocus').hidden = !(isInexact && query.focus);
     byId('seek').hidden = !missing;
     if (missing) byId('seek').textContent = visible(`Read on for ${missing.column} ${missing.values}`);
     const asChart = byId('as-chart').checked;
@@ -65,6 +67,13 @@ function drawSource(hasTable) {
   byId('source-sql').textContent = query.sql.trim();
 }
 
+/** Which groups and columns must be as close as Stop at says. */
+function deciding() {
+  const groups = byId('largest').value;
+  const columns = byId('deciding').value.split(',').map((name) => name.trim()).filter(Boolean);
+  return groups < 1 ? { largest: 'all', share: Number(groups), columns } : { largest: groups, share: undefined, columns };
+}
+
 function run() {
   // An error's line and column count from the start of the editor.
   const sql = editor.text.trimEnd();
@@ -72,8 +81,8 @@ function run() {
   editor.dismissCompletions();
   query = {
     sql,
-    until: Number(byId('until').value) || undefined,
-    largest: byId('largest').value,
+    until: chosenTarget(),
+    ...deciding(),
     max_rows: Number(byId('max-rows').value),
     in_view: grid.rowsInView(),
     max_step: byId('slowly').checked ? 0.01 : undefined,
@@ -125,10 +134,16 @@ function cancel() {
 
 /** To the chosen error if the chosen groups may not be there yet, and otherwise to exact. */
 function carryOn() {
-  const [until, error] = [Number(byId('until').value), trail.last.relative_error ?? Infinity];
-  const [largest, { judged }] = [byId('largest').value, trail.last];
-  const isThere = until >= error && largest === judged.largest && !judged.focus;
-  Object.assign(query, { until: until && !isThere ? until : undefined, largest, focus: undefined });
+  const [until, error] = [chosenTarget(), trail.last.relative_error ?? Infinity];
+  const [rule, { judged }] = [deciding(), trail.last];
+  const isSameRule = Object.entries(rule).every(([name, value]) => `${value}` === `${judged[name]}`);
+  const hasMetIt = typeof until === 'string' ? until === query.until && trail.last.state === 'stopped' : until >= error;
+  const isThere = hasMetIt && isSameRule && !judged.focus;
+  Object.assign(query, rule, {
+    until: until && !isThere ? until : undefined,
+    max_rows: Number(byId('max-rows').value),
+    focus: undefined,
+  });
   follow();
 }
 
@@ -137,7 +152,7 @@ async function focus(group) {
   const [asked, earlier] = [query, query.focus];
   query.focus = group;
   if (!running) {
-    query.until = Number(byId('until').value) || undefined;
+    query.until = chosenTarget();
     return follow();
   }
   try {
@@ -147,6 +162,13 @@ async function focus(group) {
     if (transient === false) asked.focus = earlier;
     toast(message);
   }
+}
+
+async function unfocus() {
+  query.focus = undefined;
+  // The bounds that are shown are the focused group's, so a query that has stopped is judged afresh.
+  if (!running) return follow();
+  await api.focus(trail.last.query_id, null).catch(({ message }) => toast(message));
 }
 
 function showEnd(error, cancelled) {
@@ -160,7 +182,40 @@ function showEnd(error, cancelled) {
     trail = null;
     const word = error instanceof api.UnknownOutcome ? 'Outcome unknown' : 'Failed';
     announce(...(cancelled ? ['thin', 'Cancelled', ''] : ['failed', word, '', error.message]));
+    if (!cancelled) editor.markError(query.sql, error.message);
   }
+  redraw();
+}
+
+/** The controls that say how far a query is carried on. */
+const STOPPING_RULE = ['until', 'largest', 'deciding', 'max-rows', 'width'];
+
+/** Leaving the page cancels a query that is running. It is kept as one that the analyst has cancelled. */
+function keepWork() {
+  if (!user || !api.token()) return;
+  // An earlier estimate may have left the draft no room.
+  keepStopped(user.name, null);
+  keepDraft(user.name, editor.text);
+  const last = trail?.last;
+  if (!last || last.state === 'exact' || api.mayBeChange(query.sql, last)) return;
+  keepStopped(user.name, {
+    query,
+    last: { ...last, state: api.isFinal(last) ? last.state : 'cancelled' },
+    began: trail.began,
+    ms: trail.moments.at(-1).ms,
+    controls: STOPPING_RULE.map((id) => byId(id).value),
+  });
+}
+
+function restoreWork(name) {
+  const [draft, stopped] = [draftOf(name), stoppedOf(name)];
+  const isOtherLink = draft === null && editor.text && editor.text.trim() !== stopped?.query.sql.trim();
+  if (draft !== null) editor.text = draft;
+  if (!stopped || isOtherLink || query) return;
+  STOPPING_RULE.forEach((id, at) => (byId(id).value = stopped.controls[at] ?? ''));
+  [query, trail] = [stopped.query, new Trail()];
+  trail.began = new Date(stopped.began);
+  trail.add(stopped.last, stopped.ms);
   redraw();
 }
 
@@ -170,9 +225,8 @@ async function refresh() {
     const me = await api.me();
     // The editor and the result are the last user's.
     if (user && user.name !== me.name) return location.reload();
-    const draft = user ? null : draftOf(me.name);
+    if (!user) restoreWork(me.name);
     user = me;
-    if (draft !== null) editor.text = draft;
     byId('me').textContent = visible(me.name);
     const drawTables = ({ tables }) => {
       editor.learn([...tables, ...me.views.map((name) => ({ name, columns: [] }))]);
@@ -197,6 +251,7 @@ function showPage(name) {
 /** A link carries the query, never the token, and opening it runs nothing. */
 async function share() {
   const link = { sql: editor.text, until: byId('until').value, largest: byId('largest').value };
+  if (byId('width').value) link.width = byId('width').value;
   history.replaceState(null, '', `#${new URLSearchParams(link)}`);
   expireLink();
   toast((await copy(location.href)) ? 'Link copied.' : 'The link is in the address bar.');
@@ -229,7 +284,7 @@ function openLink() {
   expireLink();
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.has('sql')) editor.text = link.get('sql');
-  chooseTarget(link.get('until'), link.get('largest'));
+  chooseTarget(link.get('until'), link.get('largest'), link.get('width'));
   refresh();
 }
 
@@ -239,15 +294,20 @@ editor.onChange(() => {
 });
 byId('run').onclick = run;
 byId('cancel').onclick = cancel;
-byId('export').onclick = () => download(trail.last);
+byId('export').onclick = () => download(trail);
 byId('carry-on').onclick = carryOn;
 byId('focus').onclick = () => focus(trail.followedGroup());
+byId('unfocus').onclick = unfocus;
+// Whoever asks about nearly all the groups wants to see them.
+byId('largest').onchange = () => deciding().share && (byId('max-rows').selectedIndex = byId('max-rows').length - 1);
 byId('seek').onclick = () => focus(trail.missingGroup());
 byId('as-chart').onchange = redraw;
 byId('copy-token').onclick = copyToken;
 byId('share').onclick = share;
 byId('show-query').onclick = () => showPage('query');
 byId('show-cluster').onclick = () => showPage('cluster');
+wireUpload(refresh);
+addEventListener('pagehide', keepWork);
 wireSession(() => showPage('query').then(() => editor.view.focus()));
 addEventListener(
   'keydown',

@@ -60,7 +60,7 @@ export class Plot {
       ? trail.followedColumn()
       : Math.min(...trail.measures);
     const keys = columns.flatMap(({ name }, at) =>
-      trail.measures.has(at) ? [] : [`${name} = ${row[at] ?? 'NULL'}`],
+      trail.keys.includes(at) ? [`${name} = ${row[at] ?? 'NULL'}`] : [],
     );
 
     // An estimate without bounds may be wild, and would only stretch the scale.

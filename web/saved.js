@@ -39,7 +39,7 @@ export class Saved {
     const whose = isMine ? (audience(query.team) ?? '') : query.owner;
     const open = () => {
       [this.editor.text, this.opened] = [query.sql, query];
-      chooseTarget(query.until, byId('largest').value);
+      chooseTarget(query.until, query.largest ?? byId('largest').value);
     };
     const remove = async () => {
       const sharing = query.team ? ` It is seen by ${audience(query.team)}.` : '';
@@ -85,7 +85,7 @@ export class Saved {
   async save() {
     const name = byId('query-name').value.trim();
     const [until, team] = [Number(byId('until').value) || null, byId('team').value || null];
-    const query = { sql: this.editor.text, until, team };
+    const query = { sql: this.editor.text, until, largest: byId('largest').value, team };
     // The list on the page lacks what another tab has saved since.
     const old = (await api.saved()).find((one) => one.owner === this.me.name && one.name === name);
     if (old) {

@@ -6,6 +6,9 @@ import { historyOf } from './history.js';
 
 const quoted = (name) => (/^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`);
 
+/** Only `private` is known here to be a schema. In quotes, any other name with a dot finds its table either way. */
+const tableInSql = (name) => (name.startsWith('private.') ? `private.${quoted(name.slice('private.'.length))}` : quoted(name));
+
 export function drawSidebar(tables, views, editor, user) {
   const offer = ([label, sql]) =>
     element(
@@ -53,7 +56,7 @@ function examples(tables) {
       column(table, /DECIMAL|DOUBLE/),
       column(table, /VARCHAR/),
       table.time_column,
-      quoted(table.name),
+      tableInSql(table.name),
     ];
     if (!measure) return [[`Rows in ${table.name}`, `SELECT COUNT(*) AS n\nFROM ${from}`]];
     const partner = largest
@@ -64,7 +67,7 @@ function examples(tables) {
       const [key, by] = [quoted(table.shard_key), column(partner, /VARCHAR/)];
       made.push([
         `Average ${measure} by ${by}, joined`,
-        `SELECT b.${quoted(by)}, AVG(a.${amount}) AS average\nFROM ${from} a\nJOIN ${quoted(partner.name)} b ON b.${key} = a.${key}\nGROUP BY 1`,
+        `SELECT b.${quoted(by)}, AVG(a.${amount}) AS average\nFROM ${from} a\nJOIN ${tableInSql(partner.name)} b ON b.${key} = a.${key}\nGROUP BY 1`,
       ]);
     }
     if (label)

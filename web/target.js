@@ -8,9 +8,18 @@ function choose(id, value, label) {
   menu.value = value;
 }
 
-export function chooseTarget(until, largest) {
+/** As a request's `until`. The coordinator says what is wrong with a width. */
+export function chosenTarget() {
+  const [rule, width] = [byId('until').value, byId('width').value.trim()];
+  return width ? [rule, `±${width}`].filter(Boolean).join(', ') : Number(rule) || rule || undefined;
+}
+
+export function chooseTarget(until, largest, width) {
   const [share, groups] = [Number(until), Number(largest)];
-  choose('until', share > 0 && share < 1 ? share : '', `± ${Number((100 * share).toPrecision(6))}%`);
+  if (share > 0 && share < 1) choose('until', share, `± ${Number((100 * share).toPrecision(6))}%`);
+  else choose('until', until === 'sign' ? until : '');
+  byId('width').value = width ?? '';
   if (Number.isSafeInteger(groups) && groups > 0) choose('largest', groups, `${groups} largest groups`);
+  else if (groups > 0 && groups < 1) choose('largest', groups, `${Number((100 * groups).toPrecision(6))}% of the groups`);
   else choose('largest', largest === 'all' ? largest : 20);
 }

@@ -7,8 +7,10 @@ const MOMENTS = 200;
 const ROWS_KEPT = 1000;
 
 export class Trail {
-  /** The columns that hold estimates until they are exact. The others tell rows apart. */
+  /** The columns that hold estimates until they are exact. */
   measures = new Set();
+  /** The columns that tell rows apart. A provisional one may change, and so is among them only if there is no other. */
+  keys = [];
   moments = [];
   /** The cell that the plot follows: a row's key and a column. */
   followed = null;
@@ -22,11 +24,14 @@ export class Trail {
   arranged = null;
 
   keyOf(row) {
-    return JSON.stringify(row.filter((_, at) => !this.measures.has(at)));
+    return JSON.stringify(this.keys.map((at) => row[at]));
   }
 
   add(update, ms) {
     update.estimated.forEach((is, at) => is && this.measures.add(at));
+    const plain = [...update.columns.keys()].filter((at) => !this.measures.has(at));
+    const certain = plain.filter((at) => !update.provisional?.[at]);
+    this.keys = certain.length ? certain : plain;
     this.last = update;
     this.arranged = null;
     const rows = new Map(update.rows.slice(0, ROWS_KEPT).map((row) => [this.keyOf(row), row]));
@@ -46,8 +51,7 @@ export class Trail {
       const found = sought ? this.last.rows.filter((row) => row.some(matches)) : this.last.rows;
       const rows = sought ? found.sort((a, b) => isIt(b) - isIt(a)) : found;
       const ordered = this.order ? sorted(rows, this.last.columns, this.order) : rows;
-      const allowed = (row) => row.map((cell) => widened(cell, forAllOf(rows.length)));
-      this.arranged = { rows: this.isPicked() ? ordered.map(allowed) : ordered };
+      this.arranged = { rows: this.isPicked() ? asPicked(ordered, rows.length) : ordered };
     }
     return this.arranged.rows;
   }
@@ -77,8 +81,8 @@ export class Trail {
 
   /** The first column that tells rows apart, if there are estimates to focus. */
   groupColumn() {
-    const at = this.measures.size ? this.last.columns.findIndex((_, at) => !this.measures.has(at)) : -1;
-    return at < 0 ? null : { at, name: this.last.columns[at].name };
+    const at = this.keys.find((at) => !this.last.provisional?.[at]);
+    return this.measures.size && at !== undefined ? { at, name: this.last.columns[at].name } : null;
   }
 
   followedGroup() {
@@ -120,6 +124,9 @@ export class Trail {
  * By Bonferroni's and Chernoff's bounds: 1.8 for 20, and 2.3 for 1,000.
  */
 const forAllOf = (count) => (count > 1 ? Math.sqrt(2 * Math.log(count / 0.05)) / 1.96 : 1);
+
+/** Rows with bounds that allow for their having been picked by their estimates, from among so many. */
+export const asPicked = (rows, among) => rows.map((row) => row.map((cell) => widened(cell, forAllOf(among))));
 
 /** It keeps the cell as it was `stated`, so that none is widened twice. */
 function widened(cell, times) {

@@ -22,33 +22,40 @@ export function announce(look, word, detail, notice, inputs = {}) {
 export function drawVerdict(trail, query) {
   const update = trail.last;
   const [look, word, ...details] = judge(update, msToExact(trail.moments), query);
+  // A query carries on with the snapshot that it began with, however long it has stood still.
+  const asOf =
+    update.isCarriedOn && `of the data as it was at ${new Date(update.askedAt).toLocaleString()}; run it again for later changes`;
   announce(
     look,
     word,
-    [`after ${seconds(trail.moments.at(-1).ms)}`, ...details].filter(Boolean).join(' · '),
+    [`after ${seconds(trail.moments.at(-1).ms)}`, ...details, asOf].filter(Boolean).join(' · '),
     trail.trouble ?? update.notice,
     update.inputs,
   );
 }
 
 /** An update may have been on its way when the focus changed, so this goes by the rows themselves. */
-function errorOf({ column, values }, { columns, rows }) {
+function errorOf({ column, values }, deciding, { columns, rows }) {
   const at = columns.findIndex(({ name }) => name === column);
-  const cells = rows.filter((row) => values.includes(`${row[at]}`)).flatMap((row) => row.filter(isEstimate));
+  const decides = ({ name }) => !deciding.length || deciding.some((it) => it.toLowerCase() === name.toLowerCase());
+  const isJudged = (cell, place) => isEstimate(cell) && decides(columns[place]);
+  const cells = rows.filter((row) => values.includes(`${row[at]}`)).flatMap((row) => row.filter(isJudged));
   const relative = ({ value, low, high }) => (low === high ? 0 : (high - low) / 2 / Math.abs(value));
   const worst = cells.reduce((worst, cell) => Math.max(worst, isBounded(cell) ? relative(cell) : Infinity), -Infinity);
   return Number.isFinite(worst) ? worst : null;
 }
 
 function judge(update, msToExact, { sql }) {
-  const [{ state, rows, groups, unreachable }, { focus, largest }] = [update, update.judged];
-  const error = focus ? errorOf(focus, update) : update.relative_error;
+  const [{ state, rows, groups, unreachable }, { focus, largest, share, columns }] = [update, update.judged];
+  const error = focus ? errorOf(focus, columns, update) : update.relative_error;
   const bySize = { 20: 'largest groups', all: 'groups seen so far' }[largest] ?? `${largest} largest groups`;
-  const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : bySize;
+  const byShare = share ? `closest ${share * 100}% of the ${bySize}` : bySize;
+  const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : byShare;
+  const inColumns = columns.length ? visible(` in ${columns.join(', ')}`) : '';
   const bounds =
     error === null
       ? `no bounds on ${focus ? '' : 'the '}${groupsJudged}`
-      : `${groupsJudged} within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%, at 95% confidence`;
+      : `${groupsJudged} within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%${inColumns}, at 95% confidence`;
   const shown = groups > rows.length && `${rows.length.toLocaleString('en-US')} of ${count(groups, 'group')}`;
   const left = msToExact !== null && `exact in about ${Math.ceil(msToExact / 1000)} s`;
   switch (state) {

@@ -129,18 +129,30 @@ class Client:
         *,
         shard_key: str | None = None,
         time_column: str | None = None,
+        primary_key: str | Sequence[str] = (),
+        upsert: bool = False,
+        version_column: str | None = None,
+        operation_column: str | None = None,
         load_id: str | None = None,
     ) -> Loaded:
         """Appends a pandas, Polars or Arrow table, wholly or not at all, and returns once it is acknowledged.
 
         The table is created if there is none. A pandas index is loaded too, if it has a name.
+
+        With `upsert`, which the two columns imply, a row replaces the one that has its primary key, unless that one has a
+        higher value in `version_column`. A row with "delete" or "d" in `operation_column` deletes it.
         """
         rows = to_table(data)
         if load_id == "":
             raise ValueError("a load_id cannot be empty; leave it out for a random one")
+        key = [primary_key] if isinstance(primary_key, str) else primary_key
         options = {
             "shard_key": shard_key,
             "time_column": time_column,
+            "primary_key": ",".join('"' + name.replace('"', '""') + '"' for name in key),
+            "upsert": "true" if upsert else None,
+            "version_column": version_column,
+            "operation_column": operation_column,
             "load_id": str(uuid.uuid4()) if load_id is None else str(load_id),
             "id_is_random": "true" if load_id is None else None,
         }
@@ -194,14 +206,23 @@ class Query:
         """Every update, up to the exact one. Leaving the loop cancels the query."""
         return self._updates(self._request)
 
-    def until(self, relative_error: float) -> Update:
-        """The first answer whose largest groups are this close, such as 0.01 for 1%."""
-        return self._last({"max_rows": EVERY_GROUP, **self._request, "until": relative_error})
+    def until(
+        self, relative_error: float | str, *, share: float | None = None, columns: str | Sequence[str] = ()
+    ) -> Update:
+        """The first answer whose largest groups are this close, such as 0.01 for 1%.
+
+        It may also be a width such as "±5", or "sign" for each value's sign, or several with commas, of which any will do.
+        With a `share`, such as 0.95, that share of all the groups must be. If `columns` are named, only those count.
+        """
+        rule: dict[str, object] = {"columns": [columns] if isinstance(columns, str) else list(columns)}
+        if share is not None:
+            rule |= {"share": share, "largest": "all"}
+        return self._last({"max_rows": EVERY_GROUP, **rule, **self._request, "until": relative_error})
 
     def exact(self) -> Update:
         return self._last({**self._request, "max_rows": 1})
 
-    def show(self, until: float | None = None) -> None:
+    def show(self, until: float | str | None = None) -> None:
         """Runs the query in a notebook, as a table that is redrawn with each update."""
         from IPython.display import DisplayHandle
 

@@ -85,6 +85,10 @@ class Update:
         self.relative_error: float | None = fields["relative_error"]
         self.notice: str | None = fields.get("notice")
         self.columns = [Column(**column) for column in fields["columns"]]
+        #: For each column, whether its plain values come from the rows read so far, and may yet change.
+        self.provisional: list[bool] = [False] * len(self.columns)
+        if self.state != "exact":
+            self.provisional = fields.get("provisional", self.provisional)
 
     @cached_property
     def rows(self) -> list[tuple[Any, ...]]:
@@ -148,9 +152,8 @@ class Update:
             return "<tr>" + "".join(f"<{tag}>{escape(_text(cell))}</{tag}>" for cell in cells) + "</tr>"
 
         first = Update({**self._fields, "rows": self._fields["rows"][:ROWS_SHOWN]}, self.confidence).rows
-        table = line("th", (column.name for column in self.columns)) + "".join(
-            line("td", row) for row in first
-        )
+        names = (it.name + " (so far)" * may_change for it, may_change in zip(self.columns, self.provisional))
+        table = line("th", names) + "".join(line("td", row) for row in first)
         more = f"<p>… and {self.groups - len(first):,} more</p>" if self.groups > len(first) else ""
         bars = " &emsp; ".join(
             f"{escape(alias)} <progress value='{read}'></progress> {math.floor(read * 1000) / 10}%"

@@ -7,6 +7,8 @@ There that keeps every place. Here, as in DuckDB, it keeps three.
 from typing import Any
 from urllib.parse import urlparse
 
+import ibis.expr.operations as ops
+import pyarrow as pa
 from ibis.backends import postgres
 from ibis.backends.sql.compilers.postgres import PostgresCompiler
 from ibis.backends.sql.datatypes import _TYPE_MAPPERS, PostgresType
@@ -41,6 +43,18 @@ class _Compiler(PostgresCompiler):  # type: ignore[misc]
 
 class Backend(postgres.Backend):  # type: ignore[misc]
     compiler = _Compiler()
+
+    def to_pyarrow_batches(self, expr: Any, /, **options: Any) -> Any:
+        """Ibis takes a mean or a quotient of decimals for a decimal. Here it is a double, which Arrow would refuse."""
+        table = expr.as_table()
+        schema = table.schema()
+        # A cast under the column's own name would make an ORDER BY of that column ambiguous.
+        columns = {
+            f"column #{at}": ops.Cast(table[name], of).to_expr() if of.is_decimal() and of.precision else table[name]
+            for at, (name, of) in enumerate(schema.items())
+        }
+        batches = super().to_pyarrow_batches(table.select(columns), **options)
+        return pa.RecordBatchReader.from_batches(schema.to_pyarrow(), (it.rename_columns(schema.names) for it in batches))
 
 
 def connect(url: str, **options: Any) -> Any:

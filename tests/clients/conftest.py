@@ -195,7 +195,7 @@ def table(cluster):
     for kind in ("VIEW", "TABLE"):
         for made, *_ in cluster.sql(f"SHOW {kind}S"):
             if made.startswith(name):
-                cluster.sql(f'DROP {kind} "{made}"')
+                cluster.sql(f'DROP {kind} IF EXISTS "{made}"')
 
 
 @pytest.fixture

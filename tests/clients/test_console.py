@@ -44,6 +44,18 @@ def test_all_groups_can_be_asked_for_after_the_largest(page):
     expect_state(page, "Exact")
 
 
+def test_a_query_stops_at_a_sign_or_a_width_and_carries_on_to_exact(page):
+    page.get_by_label("Stop at").select_option("sign")
+    page.get_by_label("A width that is close enough").fill("5")
+    page.get_by_label("Small steps").check()
+    with page.expect_request("**/v1/query") as request:
+        run(page, BY_REGION)
+    assert request.value.post_data_json["until"] == "sign, ±5"
+    expect_state(page, "Estimate")
+    page.get_by_text("Carry on").click()
+    expect_state(page, "Exact")
+
+
 def test_an_estimate_has_bars_a_plot_and_bounds_in_its_export(page, reference):
     page.get_by_label("Stop at").select_option("0.01")
     page.get_by_label("Small steps").check()

@@ -1,6 +1,8 @@
 """What the console shows is so, and it neither loses nor shares work unasked."""
 
+import json
 import re
+from datetime import datetime
 from statistics import NormalDist
 
 import pytest
@@ -188,11 +190,44 @@ def test_PC11_a_line_does_not_join_the_rows_of_different_lanes(page):
     assert "lane" in page.locator("#chart-caption").inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KA10: the catalog has no field for it")
-def test_KA10_a_saved_query_keeps_its_number_of_groups(analyst):  # noqa: F811
+@pytest.mark.parametrize("largest", ["100", "all"])
+def test_KA10_a_saved_query_keeps_its_number_of_groups(analyst, largest):  # noqa: F811
     groups = analyst.get_by_label("Groups that must be that close")
-    groups.select_option("100")
+    groups.select_option(largest)
     save(analyst, "hundred", "SELECT 1")
     groups.select_option("20")
     analyst.locator("#saved").get_by_text("hundred").click()
-    assert groups.input_value() == "100"
+    assert groups.input_value() == largest
+    expect(analyst.get_by_label("SQL")).to_have_text("SELECT 1")
+
+
+def test_an_answer_that_is_carried_on_says_which_moment_it_is_of(page, cluster, table):
+    cluster.sql(f"CREATE TABLE {table} AS SELECT * FROM sales")
+    [[before]] = cluster.sql(f"SELECT SUM(shop) FROM {table}")
+    page.clock.set_fixed_time(datetime(2031, 5, 6, 9, 15))
+    moment = page.evaluate("new Date().toLocaleString()")
+    stop_early(page, f"SELECT SUM(shop) FROM {table}")
+    cluster.sql(f"INSERT INTO {table} SELECT * FROM sales WHERE id < 1000")
+    page.clock.set_fixed_time(datetime(2031, 5, 6, 9, 40))
+    page.get_by_label("Stop at").select_option("")
+    page.get_by_role("button", name="Carry on").click()
+    expect_state(page, "Exact")
+    expect(page.get_by_role("gridcell")).to_have_text(str(before))
+    assert f"as it was at {moment}" in page.locator("#detail").text_content()
+    with page.expect_response("**/v1/query"):
+        page.get_by_role("button", name="Run").click()
+    expect_state(page, "Exact")
+    expect(page.locator("#detail")).not_to_contain_text("as it was")
+
+
+def test_a_notice_is_shown_beside_estimates(page):
+    notice = "3 groups are undecided"
+
+    def add_notice(route):
+        *_, last = route.fetch().text().splitlines()
+        route.fulfill(body=json.dumps({**json.loads(last), "notice": notice}) + "\n")
+
+    page.route("**/v1/query", add_notice)
+    stop_early(page)
+    expect(page.locator(".interval")).to_have_count(3)
+    expect(page.get_by_text(notice)).to_be_in_viewport()

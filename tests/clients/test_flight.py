@@ -47,6 +47,11 @@ def test_a_header_asks_for_an_estimate(cluster, reference):
         require_estimate(cursor.execute(BY_REGION).fetchall(), reference)
 
 
+def test_a_header_asks_for_a_width(cluster):
+    with connect(cluster, until="+-5") as cursor:
+        assert all(0 < high - low <= 10 for _, _, low, high in cursor.execute(BY_REGION).fetchall())
+
+
 def test_a_header_says_how_many_groups_must_be_close(cluster):
     for largest, is_estimate in [("1", True), ("all", False)]:
         with connect(cluster, until="1%", largest=largest) as cursor:

@@ -67,7 +67,8 @@ def test_roles(cluster):
     reader, loader = cluster.tokens["reader"], cluster.tokens["loader"]
     assert ask(cluster, "POST", "/v1/tables/mine/load", arrow_stream(), reader)[0] == 403
     assert ask(cluster, "POST", "/v1/tables/mine/load", arrow_stream(), loader)[1]["rows"] == 1000
-    assert ask(cluster, "POST", "/v1/query", '{"sql": "DROP TABLE mine"}', loader)[0] == 403
+    assert ask(cluster, "POST", "/v1/query", '{"sql": "DROP TABLE sales"}', loader)[0] == 403
+    assert ask(cluster, "POST", "/v1/query", '{"sql": "DROP TABLE mine"}', loader)[0] == 200
     assert ask(cluster, "DELETE", "/v1/workers/worker-0", token=loader)[0] == 403
 
 

@@ -86,6 +86,14 @@ def test_exact_unless_told_to_stop(db, reference, means):
     assert db.execute(BY_REGION).fetchall() == means
 
 
+def test_a_setting_stops_at_a_sign_or_a_width(db):
+    for rule in ["sign", "±5", "0.0001, ±5, sign"]:
+        db.execute(f"SET ballpark.until = '{rule}'")
+        assert db.execute("SHOW ballpark.until").fetchall() == [(rule,)]
+        assert all(mean - 34 < low < high for _, mean, low, high in db.execute(BY_REGION))
+    db.execute("RESET ballpark.until")
+
+
 def test_a_setting_says_how_many_groups_must_be_close(db):
     db.execute("SET ballpark.until = '1%'")
     for largest, is_estimate in [("1", True), ("'all'", False)]:

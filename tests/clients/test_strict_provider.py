@@ -31,6 +31,7 @@ class Provider:
         # What each renewal says, if it only repeats its sign-in.
         self.repeated: dict | None = None
         self.renewals = 0
+        self.refused: list[str] = []
         endpoints = {f"{name}_endpoint": f"{self.url}/{name}" for name in ("authorization", "token", "userinfo")}
         discovery = {"issuer": self.url, "jwks_uri": f"{self.url}/keys", **endpoints}
         key = {"kty": "OKP", "crv": "Ed25519", "x": encoded(self.key.public_key().public_bytes_raw())}
@@ -43,6 +44,7 @@ class Provider:
         if unquote_plus(flask.request.authorization.password) != SECRET:
             return {"error": "invalid_client"}, 401
         if flask.request.form.get("refresh_token", self.refresh_token) != self.refresh_token:
+            self.refused.append(flask.request.form["refresh_token"])
             return {"error": "invalid_grant"}, 400
         if self.refresh_token and not self.repeated:
             self.refresh_token += "+"
@@ -165,3 +167,58 @@ def test_a_renewal_gives_no_lost_group_back(provider: Provider, url: str) -> Non
         time.sleep(0.1)
     assert not ask(reader, "SELECT x FROM hers")
     provider.refresh_token = provider.repeated = None
+
+
+LENDS_ON = pytest.mark.xfail(strict=True, raises=PermissionError, reason="a provider refuses alike one who logged out")
+
+
+@pytest.mark.parametrize("way", ["session", "nologin", pytest.param("view", marks=LENDS_ON)])
+def test_W31_W33_somebody_whom_the_provider_has_disabled_loses_their_groups(
+    provider: Provider, url: str, way: str
+) -> None:
+    def ask(token: str, sql: str) -> bool:
+        headers = {"Authorization": f"Bearer {token}"}
+        return '"exact"' in requests.post(f"{url}/v1/query", json={"sql": sql}, headers=headers, timeout=60).text
+
+    admin = sign_in(provider, url, {**ADA, "email": "bo@example.com"}, {})["token"]
+    reader, table = sign_in(provider, url, ADA, {})["token"], f"pay_by_{way}"
+    for sql in ("CREATE TABLE {} AS SELECT 1 AS x", "REVOKE SELECT ON {} FROM PUBLIC", "GRANT SELECT ON {} TO hr"):
+        assert ask(admin, sql.format(table))
+    provider.refresh_token = way
+    cy = sign_in(provider, url, {**ADA, "email": f"{way}@example.com", "groups": ["pricing", "hr"]}, {})["token"]
+    assert ask(cy, f"CREATE VIEW shared_{table} AS SELECT x FROM {table}")
+    provider.refresh_token, deadline = None, time.monotonic() + 60
+    while not any(token.startswith(way) for token in provider.refused):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    token, name = (cy, table) if way == "session" else (reader, f"shared_{table}")
+    if way == "view" and all(ask(token, f"SELECT x FROM {name}") for _ in range(20)):
+        raise PermissionError(f"{name} can still be read")
+    if way == "nologin":
+        # The provider refuses alike an author who has only gone home, so the view lends until an admin says otherwise.
+        assert ask(token, f"SELECT x FROM {name}")
+        assert ask(admin, 'ALTER USER "nologin@example.com" NOLOGIN')
+        assert not ask(token, f"SELECT x FROM {name}")
+    deadline = time.monotonic() + 10
+    while ask(token, f"SELECT x FROM {name}"):
+        assert time.monotonic() < deadline, f"{name} can still be read"
+        time.sleep(0.1)
+
+
+def is_known(url: str, token: str) -> bool:
+    return requests.get(f"{url}/v1/me", headers={"Authorization": f"Bearer {token}"}, timeout=60).ok
+
+
+def test_a_refusal_ends_the_sessions_up_to_its_sign_in_and_no_later_one(provider: Provider, url: str) -> None:
+    dee = {**ADA, "email": "dee@example.com"}
+    provider.refresh_token, provider.repeated = "dee", dee
+    sessions = [sign_in(provider, url, dee, {})["token"] for _ in range(2)]
+    asked, deadline = provider.renewals, time.monotonic() + 30
+    while provider.renewals < asked + 2:
+        assert time.monotonic() < deadline and all(is_known(url, session) for session in sessions)
+    provider.refresh_token = provider.repeated = None
+    later = sign_in(provider, url, dee, {})["token"]
+    while any(is_known(url, session) for session in sessions):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    assert is_known(url, later)

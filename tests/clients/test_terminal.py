@@ -43,6 +43,10 @@ def test_each_frame_replaces_the_last(cluster, tmp_path):
     assert re.search(r"sales ━+─+ +\d+\.\d%", screen)
 
 
+def test_a_query_stops_once_each_sign_is_known(cluster, tmp_path):
+    Terminal(cluster, tmp_path, "query", BY_REGION, "--until", "sign", "--max-step", "0.01").shows("estimate · largest")
+
+
 def test_data_cannot_steer_the_terminal(cluster, tmp_path):
     assert r"\u{1b}[2J" in Terminal(cluster, tmp_path, "query", "SELECT label FROM kinds").shows(
         "exact · 3 rows"

@@ -79,7 +79,9 @@ class Cluster:
             fcntl.flock(lock, fcntl.LOCK_SH)
 
     def pause(self, name):
-        os.kill(self.nodes[name]["pid"], signal.SIGSTOP)
+        """Returns once it has stopped. Until one thread has had a core to take the signal, the others go on answering."""
+        os.kill(pid := self.nodes[name]["pid"], signal.SIGSTOP)
+        eventually(lambda: not any(map(may_run, Path(f"/proc/{pid}/task").glob("*"))))
 
     def resume(self, name):
         os.kill(self.nodes[name]["pid"], signal.SIGCONT)
@@ -154,6 +156,14 @@ class Cluster:
     def check(self, sql, ordered=False, **options):
         """Fails unless the exact answer is DuckDB's."""
         assert_same(self.sql(sql, **options), self.duckdb.execute(sql).fetchall(), ordered)
+
+
+def may_run(thread):
+    """One that is stuck in the kernel, as on a frozen disk, stops before it does any more."""
+    try:
+        return (thread / "stat").read_text().rsplit(")", 1)[1].split()[0] in "RS"
+    except OSError:
+        return False
 
 
 def eventually(condition, seconds=60):

@@ -52,6 +52,7 @@ int open64(const char *path, int flags, ...) {
     FAIL(writes && on(path, "read_only"), EROFS)
     while (strstr(path, ".segment") && on(path, "stalled")) usleep(50000);
     FAIL(!writes && strstr(path, ".segment") && on(path, "unreadable"), EIO)
+    FAIL(!writes && strstr(path, ".side") && on(path, "unreadable_side_files"), EIO)
     return REAL(open64)(path, flags, mode);
 }
 

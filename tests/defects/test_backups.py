@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BINARY, Cluster, eventually
+from harness import BINARY, Cluster, Refused, eventually
 from test_replacements import run_worker
 
 SMALL = "--workers 1 --partitions 1"
@@ -188,6 +188,7 @@ def test_the_time_limits_of_a_backup_do_not_bind_its_restore(up, tmp_path):
         may_go_on.set()
         assert command.wait(60) == 0
     assert [value for _, _, value in settings()] == [77]
+    assert "visits" not in json.load(other.http("GET", "/v1/backup"))["access"]["writers"]["named"]
 
 
 def test_a_resumed_restore_keeps_a_changed_retention_and_the_readers_of_views(up, tmp_path):
@@ -223,3 +224,78 @@ def test_W04_a_copy_of_a_cluster_does_not_replace_a_backup_from_before_they_part
         copy.run("backup", folder)
     finally:
         copy.down()
+
+
+def upsert(cluster, table, text):
+    flags = "--format=csv --primary-key id --version-column version --operation-column op"
+    return cluster.run("load", table, "-", *flags.split(), input=f"id,version,op\n{text}\n")
+
+
+def test_masks_keys_and_dropped_columns_outlast_a_second_backup_and_a_restore(up, tmp_path):
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT i AS id, 'secret' AS spare, i * 2 AS n FROM range(50000) t(i)", "--primary-key id")
+    cluster.both("DELETE FROM t WHERE id % 1000 = 1")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.both("UPDATE t SET n = -1 WHERE id % 1000 = 2")
+    cluster.both("ALTER TABLE t DROP COLUMN spare")
+    cluster.both("ALTER TABLE t ADD COLUMN kind VARCHAR DEFAULT 'old'")
+    other = restored_copy(up, cluster, tmp_path)
+
+    tables = json.loads((tmp_path / "backup/backup.json").read_text())["tables"]
+    entries = [entry.split("[")[0].split() for table in tables for entry in table["segments"]]
+    assert any(len(files) > 1 for files in entries)
+    assert {file for files in entries for file in files} == {it.stem for it in tmp_path.glob("backup/segments/*")}
+    other.duckdb = cluster.duckdb
+    other.check("SELECT * FROM t WHERE id < 3000")
+    other.check("SELECT COUNT(*), SUM(n), MAX(kind) FROM t")
+    with pytest.raises((Refused, AssertionError), match="duplicate_key"):
+        other.sql("INSERT INTO t (id) VALUES (0)")
+    other.sql("INSERT INTO t (id) VALUES (1)")
+    assert other.sql("SELECT kind FROM t WHERE id = 1") == [["old"]]
+
+
+def test_a_resumed_restore_gives_a_table_its_owner_and_its_deleted_keys(up, tmp_path):
+    cluster, other = up(SMALL), up(SMALL)
+    cluster.sql("CREATE TABLE feed (id BIGINT PRIMARY KEY, version BIGINT)", token=cluster.tokens["loader"])
+    upsert(cluster, "feed", "1,5,d\n2,5,c")
+    cluster.run("backup", folder := tmp_path / "backup")
+    kill_after(b"/feed/load", other, "restore", folder)
+    # A feed that starts again at once must find the deleted keys there already.
+    upsert(other, "feed", "1,4,c")
+    assert other.sql("SELECT id FROM feed") == [[2]]
+
+    other.run("restore", folder)
+    other.sql("DROP TABLE feed", token=other.tokens["loader"])
+    assert not [name for name, *_ in other.sql("SHOW TABLES") if name.startswith("feed")]
+
+
+def test_a_table_is_not_saved_without_its_deleted_keys(up, tmp_path):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE sound AS SELECT 1 AS id")
+    upsert(cluster, "feed", "1,5,d\n2,5,c")
+    tables = json.load(cluster.http("GET", "/v1/backup"))["tables"]
+    [lost] = next(table["segments"] for table in tables if table["name"] == "feed (deleted keys)")
+    cluster.manage("down")
+    (cluster.dir / f"data/worker-0/segments/{lost}.segment").unlink()
+    cluster.manage("up")
+
+    assert (
+        "the backup lacks feed, feed (deleted keys)" in cluster.run("backup", tmp_path / "backup", check=False).stderr
+    )
+    saved = {table["name"] for table in json.loads((tmp_path / "backup/backup.json").read_text())["tables"]}
+    assert saved - {"query_history"} == {"sound"}
+
+
+def test_a_table_that_is_restored_in_parts_keeps_its_key_and_its_deletions(up):
+    cluster, other = up(SMALL), up(SMALL)
+    cluster.load("t", "SELECT i AS id FROM range(50000) t(i)", "--primary-key id")
+    cluster.sql("DELETE FROM t WHERE id = 7")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    listed = json.loads((folder / "backup.json").read_text())
+    del listed["checksum"]
+    next(it for it in listed["tables"] if it["name"] == "t")["files"] = {f"/{'x' * 4000}/{n}": "1" for n in range(4300)}
+    (folder / "backup.json").write_text(json.dumps(listed))
+    other.run("restore", folder)
+    assert other.sql("SELECT COUNT(*) FROM t") == [[49999]]
+    with pytest.raises((Refused, AssertionError), match="duplicate_key"):
+        other.sql("INSERT INTO t VALUES (8)")

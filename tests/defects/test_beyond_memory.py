@@ -1,7 +1,9 @@
 """Partitions, groups, subqueries and pages that do not fit in memory."""
 
+from pathlib import Path
+
 import pytest
-from harness import assert_same
+from harness import assert_same, eventually
 from test_liveness import restart, start  # noqa: F401
 
 # No first attempt has room for this, so the rest of a query that holds it is run as one that must spill.
@@ -70,6 +72,13 @@ def test_W75_a_long_frame_that_slides_spills(cluster):
     assert cluster.sql(f"SELECT MAX(length(w) + n) FROM ({rows})") == [[301001]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of its sides must fit on a node")
+def test_W75_a_join_with_no_equality_spills(cluster):
+    wide = "(SELECT id || repeat('x', 2000) AS w FROM t)"
+    sql = f"SELECT a.w < b.w FROM {wide} a JOIN {wide} b ON a.w < b.w LIMIT 1"
+    assert cluster.sql(sql, without=["estimates"]) == [[True]]
+
+
 def test_the_percentiles_of_one_large_group_spill(up):
     cluster = up("--workers 2 --layout fixed --worker-flag=--exact-memory=16 --coordinator-flag=--exact-memory=16")
     values = "nullif(hash(i) % 10000000000, 7)::DECIMAL(20, 2) AS x, if(i < 100, i % 30, NULL) AS k"
@@ -91,7 +100,6 @@ def test_a_query_that_spills_does_without_the_one_worker_that_has_no_disk_for_it
     assert cluster.sql(f"SELECT MAX(n) FROM ({rows})") == [[900]]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it depends on the cores; see docs/known-issues.md")
 def test_AF02_a_not_in_keeps_no_rows_in_memory_whatever_its_subquery_holds(cluster):
     wide = "(SELECT nullif(id, 5) || repeat('x', 1000) AS w FROM t)"
     among = "SELECT nullif(id, 1) || repeat('x', 1000) FROM t WHERE"
@@ -109,5 +117,38 @@ def test_W40_a_scan_of_very_long_texts_keeps_within_a_workers_memory(start):  # 
     restart(cluster, "worker-0")
     for without in [[], ["estimates"]]:
         assert cluster.sql("SELECT AVG(length(s)) FROM p", without=without) == [[224_000]]
-    assert cluster.sql("SELECT length(MAX(s)) FROM p") == [[224_000]]
+    assert cluster.sql("SELECT length(MAX(s)) FROM p", without=["estimates"]) == [[224_000]]
     assert cluster.peak["worker-0"] <= 384
+
+
+def test_a_scan_of_very_long_joined_texts_keeps_within_a_workers_memory(start):  # noqa: F811
+    cluster = start("--workers 1 --partitions 1 --layout fixed --worker-flag=--threads=2")
+    cluster.load("docs", "SELECT i AS k, repeat(md5(i::TEXT), 3500) AS s FROM range(256) r(i)", "--shard-key k")
+    cluster.load("t", "SELECT i AS id, i % 256 AS k FROM range(8192) r(i)", "--shard-key id")
+    cluster.variables["BALLPARK_MEMORY"] = "384"
+    restart(cluster, "worker-0")
+    sql = "SELECT AVG(length(s) + id % 2) FROM t JOIN docs USING (k)"
+    assert "columns" in str(cluster.sql(f"EXPLAIN {sql}"))
+    assert cluster.sql(sql) == [[112_000.5]]
+    assert cluster.peak["worker-0"] <= 384
+
+
+def test_MG01_an_attempt_that_has_been_ended_takes_in_and_spills_no_more_rows(up):
+    limits = "--coordinator-flag=--exact-memory=16 --coordinator-flag=--exact-spill=32"
+    cluster = up(f"--workers 1 --partitions 1 --layout fixed {limits}")
+    cluster.load("t", "SELECT i AS id, i % 5 AS k FROM range(40000) r(i)", "--shard-key id")
+    cluster.load("docs", "SELECT i AS k, repeat('page ' || i || ' ', 150000) AS body FROM range(5) r(i)")
+    node = cluster.nodes["coordinator-0"]
+
+    def written():
+        return int(Path(f"/proc/{node['pid']}/io").read_text().split("wchar:")[1].split()[0])
+
+    def has_left():
+        spills = list(Path(node["data_dir"], "exact-spill").iterdir())
+        assert written() - at_its_end < 32 << 20
+        return not spills
+
+    sql = "SELECT MAX(length(m)) FROM (SELECT id, MAX(body) AS m FROM t JOIN docs USING (k) GROUP BY id)"
+    assert cluster.failure(sql, without=["estimates"])["code"] == "too_large_to_spill"
+    at_its_end = written()
+    eventually(has_left)

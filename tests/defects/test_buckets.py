@@ -206,6 +206,6 @@ def test_a_plain_file_that_is_named_like_icebergs_loads_with_no_neighbour_listed
     assert listed and not [prefix for prefix in listed if prefix.startswith("logs")]
 
 
-def test_a_backup_to_a_bucket_is_not_left_in_a_local_folder(cluster, tmp_path):
-    assert "on this machine" in cluster.run("backup", "s3://lake/backup", cwd=tmp_path, check=False).stderr
-    assert not list(tmp_path.iterdir())
+def test_a_backup_to_a_bucket_is_not_left_in_a_local_folder(cluster, bucket, tmp_path):
+    cluster.run("backup", "s3://lake/backup", cwd=tmp_path, env={"AWS_TIMEOUT": "30s"})
+    assert b"noise" in bucket.get("backup/backup.json") and not list(tmp_path.iterdir())

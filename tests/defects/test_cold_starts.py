@@ -8,10 +8,11 @@ import pytest
 from harness import Refused, eventually
 from test_catalog import WORKERS, photograph, sleep_through
 from test_durability import count, count_or_none, data_dir, ids
+from test_one_sick_machine import listed
 from test_quorums import SMALL, replicas
 from test_remnants import StillOpen
 
-OPEN = pytest.mark.xfail(strict=True, raises=StillOpen, reason="see docs/known-issues.md")
+OPEN = pytest.mark.xfail(strict=True, raises=StillOpen, reason="see docs/limits.md")
 
 
 def answer(cluster, url=None):
@@ -68,17 +69,19 @@ def test_SE01_a_coordinator_that_slept_through_a_load_and_a_rollback_waits_for_e
     assert {answer(cluster, sleeper), answer(cluster)} <= {None, 1005}
 
 
-def test_SE02_no_change_is_acknowledged_until_an_earlier_worker_knows_of_its_witnesses(up):
+@pytest.mark.parametrize("down", [2, 1], ids=["both", "control"])
+def test_SE02_no_change_is_acknowledged_until_an_earlier_worker_knows_of_its_witnesses(up, down):
     """No worker's disk is rolled back. The history is short, so that a checkpoint could hide the joining."""
     cluster = up("--workers 2 --coordinator-flag=--history-seconds=1")
     cluster.load("t", ids(0, 1000))
-    for name in WORKERS[:2]:
+    for name in WORKERS[:down]:
         cluster.kill(name)
     put_back = snapshot(cluster, "coordinator-0")
     cluster.manage("add")
     cluster.manage("add")
-    assert "start one of worker-0, worker-1" in cluster.failure("CREATE TABLE u (id BIGINT)")["message"]
-    cluster.start("worker-1")
+    if down == 2:
+        assert "start one of worker-0, worker-1" in cluster.failure("CREATE TABLE u (id BIGINT)")["message"]
+        cluster.start("worker-1")
     cluster.load("t", ids(1000, 1005))
     cluster.manage("down")
     put_back()
@@ -99,14 +102,38 @@ def test_SE02_earlier_workers_hold_up_nothing_once_they_are_retired_or_have_been
     cluster.sql("INSERT INTO t VALUES (1)", url=cluster.urls[1])
 
 
+@pytest.mark.parametrize("catalog", ["rolled_back", "lost"])
+def test_SG07_a_worker_whose_joining_was_lost_is_told_from_one_that_was_retired(up, catalog):
+    cluster = up("--workers 3 --partitions 1")
+    cluster.run("retire", "worker-2")
+    eventually(lambda: "worker-2" not in listed(cluster))
+    cluster.load("t", ids(0, 1000))
+    for name in WORKERS:
+        cluster.kill(name)
+    put_back = snapshot(cluster, "coordinator-0")
+    cluster.manage("add")
+    for name in ("coordinator-0", "worker-3"):
+        cluster.kill(name)
+    put_back()
+    if catalog == "lost":
+        shutil.rmtree(cluster.dir / "catalog")
+    cluster.manage("up")
+    assert listed(cluster) == {"worker-0", "worker-1", "worker-3"}
+    assert count(cluster) == 1000
+
+
+@pytest.mark.parametrize("folder", ["empty", "copy"])
 @pytest.mark.parametrize(
     ("workers", "keep"), [(3, shutil.copy2), (5, shutil.copy2), pytest.param(3, os.link, marks=OPEN)]
 )
-def test_SE03_a_witness_on_an_empty_folder_does_not_end_the_wait_of_a_cold_start(up, workers, keep):
+def test_SE03_a_witness_that_cannot_vouch_does_not_end_the_wait_of_a_cold_start(up, workers, keep, folder):
     """worker-1's own disk is sound, and is not mounted. With links, every disk is as after a loss of power that cost that one."""
     cluster = up(f"--workers {workers} --copies {workers} {SMALL}")
     eventually(lambda: workers < 5 or len(replicas(cluster)) == 5)
     cluster.load("t", ids(0, 1000))
+    cluster.pause("worker-1")
+    copy = shutil.copytree(data_dir(cluster, "worker-1"), cluster.folder / "copy")
+    cluster.resume("worker-1")
     down, rolled_back = (
         (["worker-2"], ["worker-0"]) if workers == 3 else (["worker-2", "worker-3"], ["worker-0", "worker-4"])
     )
@@ -117,9 +144,12 @@ def test_SE03_a_witness_on_an_empty_folder_does_not_end_the_wait_of_a_cold_start
     cluster.manage("down")
     put_back()
     unmounted = data_dir(cluster, "worker-1").rename(cluster.folder / "unmounted")
+    if folder == "copy":
+        copy.rename(data_dir(cluster, "worker-1"))
     for name in cluster.nodes:
         cluster.start(name)
-    if verdict(cluster, "start worker-1 on the former disk") is not None:
+    awaited = sorted(["worker-1", *rolled_back * (keep is shutil.copy2)])
+    if verdict(cluster, f"start {', '.join(awaited)} on the former disk") is not None:
         raise StillOpen
     cluster.kill("worker-1")
     shutil.rmtree(data_dir(cluster, "worker-1"))

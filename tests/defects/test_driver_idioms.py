@@ -255,7 +255,6 @@ def test_EC06_a_parameter_beside_a_stored_instant_is_asked_for_as_one(db):
     assert db.pgconn.describe_prepared(b"since").param_type(0) == psycopg.postgres.types["timestamptz"].oid
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="W72: such a sum is an interval")
 def test_W72_a_sum_of_durations_that_is_taken_apart_is_a_key(db):
     span = "(TIMESTAMP '2026-01-02 20:00' - TIMESTAMP '2026-01-01')"
     assert db.execute(f"SELECT hour(s) FROM (SELECT {span} + {span} AS s) q GROUP BY s").fetchall() == [(40,)]

@@ -395,7 +395,7 @@ def test_B02_a_query_says_that_it_waits_for_a_segment_whose_every_copy_is_damage
     cluster.load("t", "SELECT range AS k, md5(range::TEXT) AS s FROM range(1000)")
     for file in cluster.dir.glob("data/worker-*/segments/*"):
         rot(file)
-    assert any(update["state"] in ("waiting", "error") for update in cluster.updates("SELECT MAX(s), SUM(k) FROM t", seconds=10))
+    assert any(update["state"] in ("waiting", "error") for update in cluster.updates("SELECT MAX(s), SUM(k) FROM t", seconds=10, without=["estimates"]))
 
 
 @pytest.mark.parametrize("slow_one", ["adds", "replaces"])

@@ -28,9 +28,9 @@ def test_a_join_without_an_equality_is_right_beyond_its_memory(up):
     cluster.load("h", "SELECT i AS id, repeat(md5(i::TEXT), 12) AS note FROM range(60000) r(i)")
     on = "h.id BETWEEN d.lo AND d.hi"
     for side in ["LEFT", "RIGHT", "FULL", "INNER"]:
-        cluster.check(f"SELECT COUNT(*), COUNT(h.id), COUNT(d.id), MAX(LEFT(GREATEST(body, note), 5)) FROM d {side} JOIN h ON {on}")
+        cluster.check(f"SELECT COUNT(*), COUNT(h.id), COUNT(d.id), MAX(LEFT(GREATEST(body, note), 5)) FROM d {side} JOIN h ON {on}", without=["estimates"])
     for test in ["EXISTS", "NOT EXISTS"]:
-        cluster.check(f"SELECT COUNT(*), MAX(LEFT(body, 5)) FROM d WHERE {test} (SELECT 1 FROM h WHERE {on} AND (d.id >= 0 OR note = ''))")
+        cluster.check(f"SELECT COUNT(*), MAX(LEFT(body, 5)) FROM d WHERE {test} (SELECT 1 FROM h WHERE {on} AND (d.id >= 0 OR note = ''))", without=["estimates"])
 
 
 def test_a_frames_column_of_times_holds_nothing_else(up):

@@ -46,6 +46,38 @@ def test_AF11_a_full_join_does_not_pair_a_hot_key_only_to_drop_it(cluster):
     assert cluster.sql(sql, seconds=60) == [[300_001]]
 
 
+FULL = "a FULL JOIN b ON a.k = b.k"
+# Each with the rows that it has. Half of a's million rows and of b's 400,000 have the hot key, and 200,000 others pair off.
+DROPPED_FROM_A_FULL_JOIN = {
+    "either_key": (f"{FULL} WHERE coalesce(a.k, b.k) > 0", 500_000),
+    "keys_differ": (f"{FULL} WHERE a.k IS DISTINCT FROM b.k", 300_000),
+    "one_missing": (f"{FULL} WHERE (a.id IS NULL) <> (b.id IS NULL)", 300_000),
+    "subquery": (f"(SELECT a.id AS x, b.id AS y FROM {FULL}) WHERE x IS NULL OR y IS NULL", 300_000),
+    "condition": (f"{FULL} AND a.id >= b.k WHERE a.id IS NULL OR b.id IS NULL", 300_000),
+    "later_join": (f"{FULL} JOIN c ON c.odd = coalesce(a.k, b.k)", 200_000),
+    "later_left_join": (f"{FULL} LEFT JOIN c ON c.k = b.k WHERE c.id IS NULL", 400_000),
+    "left_row_fails": (f"{FULL} AND a.k > 0", 1_200_000),
+    "right_row_fails": (f"{FULL} AND b.id % 2 = 1", 1_200_000),
+    "row_of_a_left_join_fails": ("a LEFT JOIN b ON a.k = b.k AND a.id % 2 = 1", 1_000_000),
+}
+
+
+@PATHS
+@pytest.mark.parametrize("how", DROPPED_FROM_A_FULL_JOIN)
+def test_CH08_a_full_join_lists_no_hot_pairs_that_anything_drops(cluster, how, without):
+    rows, count = DROPPED_FROM_A_FULL_JOIN[how]
+    assert cluster.sql(f"SELECT COUNT(*) FROM {rows}", without=without, seconds=60) == [[count]]
+
+
+def test_CH08_a_full_join_keeps_a_hot_key_of_which_one_pair_is_wanted(cluster):
+    sides = "(SELECT * FROM a WHERE id < 14000) a FULL JOIN (SELECT * FROM b WHERE id < 14000) b ON a.k = b.k"
+    for rest in [
+        "WHERE a.id = 2 AND b.id = 4 OR a.id IS NULL",
+        "AND a.id <> b.id + 2 WHERE (a.id < 3) = (b.id < 3) AND a.id + b.id < 9",
+    ]:
+        cluster.check(f"SELECT COUNT(*), SUM(a.id), SUM(b.id) FROM {sides} {rest}", without=["estimates"])
+
+
 def test_a_hot_key_is_not_paired_below_a_grouping_whose_join_drops_it(cluster):
     sql = "SELECT SUM(n) FROM a JOIN (SELECT b.k, SUM(sqrt(b.id + c.id)) AS n FROM {} JOIN c ON b.k = c.k GROUP BY 1) g ON a.j = g.k"
     wanted = cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall()

@@ -7,6 +7,7 @@ import subprocess
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from test_remnants import StillOpen, expect
 
 #: Each statement runs often enough for the driver to prepare it, with noon in UTC for each parameter.
 RUN_EACH = """
@@ -57,6 +58,8 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
     for zone in ("Europe/Oslo", None):
         pq.write_table(pa.table({"t": pa.array([1767268800_000], pa.timestamp("ms", zone))}), tmp_path / "a.parquet")
         cluster.run("load", "of_parquet", tmp_path / "a.parquet")
+        cluster.run("load", "replaced", "-", "--type", "t=TIMESTAMP", input="t\n2026-01-01 12:00:00\n")
+        cluster.run("load", "replaced", tmp_path / "a.parquet", "--replace")
     cluster.run("load", "unzoned", tmp_path / "a.parquet")
     cluster.run("load", "of_text", "-", input="t\n2026-01-01T14:00:00+02:00\n")
     cluster.run("load", "of_flag", "-", "--type", "t=TIMESTAMPTZ", input="t\n2026-01-01 12:00:00\n")
@@ -88,11 +91,15 @@ def test_jdbc_outside_utc_follows_an_instant_through_tables_views_and_subqueries
         "SELECT (SELECT MIN(t) FROM viewed) AS t",
         "SELECT COALESCE(FIRST_VALUE(t) OVER (ORDER BY id), t) AS t FROM declared",
         "SELECT to_timestamp(1767268800) AS t",
+        "SELECT DISTINCT ON (id) t, id FROM declared ORDER BY id",
+        f"SELECT * FROM generate_series({zoned}, {zoned}, INTERVAL 1 DAY) days(t)",
     ]
     local_times = [
         *(f"SELECT wall AS t FROM {table}" for table in tables[:3]),
         "SELECT t AT TIME ZONE 'UTC' AS t FROM declared",
         "SELECT t FROM unzoned",
+        "SELECT t FROM replaced",
+        f"SELECT * FROM generate_series({plain}, {plain}, INTERVAL 1 DAY) days(t)",
         *(
             f"SELECT {it} AS t FROM declared"
             for it in ["nvl2(t, wall, wall)", "NULLIF(wall, now())", "to_local_time(t - INTERVAL 9 HOUR)"]
@@ -153,3 +160,20 @@ def test_a_timestamp_of_an_earlier_release_stays_in_utc_beside_an_instant(cluste
     )
     assert "has an offset" in outcomes.pop()
     assert outcomes == ["none"] * 3 + [AT_NOON]
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+def test_W11_jdbc_outside_utc_reads_an_instant_of_an_earlier_release(cluster, tmp_path):
+    """Without its mark, a column in a backup is as such a release wrote it."""
+    cluster.sql("CREATE TABLE former AS SELECT TIMESTAMPTZ '2026-01-01 12:00:00+00' AS t")
+    cluster.run("backup", tmp_path)
+    cluster.sql("DROP TABLE former")
+    listed = json.loads((manifest := tmp_path / "backup.json").read_text())
+    (table,) = (it for it in listed["tables"] if it["name"] == "former")
+    table["schema"]["fields"][0]["metadata"].clear()
+    del listed["checksum"]
+    manifest.write_text(json.dumps(listed))
+    cluster.run("restore", tmp_path, "former")
+    cast, plain = in_tokyo(cluster, "SELECT t::TIMESTAMPTZ FROM former", "SELECT t FROM former")
+    assert cast == AT_NOON
+    expect(plain == AT_NOON, plain)

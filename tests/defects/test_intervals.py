@@ -150,7 +150,8 @@ def test_I06_a_total_whose_join_partner_is_unseen_is_not_taken_for_zero(up):
              claimed AS (SELECT lane, SUM(claim) AS claims FROM shipments WHERE claim IS NOT NULL GROUP BY lane)
         SELECT l.lane, COALESCE(x.total, 0) FROM lanes l LEFT JOIN ({}) x ON x.lane = l.lane"""
     assert_honest(cluster, sql.format("SELECT lane, total FROM sales"), 50)
-    assert_honest(cluster, sql.format("SELECT s.lane, s.total FROM sales s JOIN claimed c ON c.lane = s.lane"), 50)
+    # Only every other run states an interval, and a few dozen of those fall short by chance.
+    assert_honest(cluster, sql.format("SELECT s.lane, s.total FROM sales s JOIN claimed c ON c.lane = s.lane"), 400)
 
 
 def test_I07_a_quotient_by_a_count_of_groups_covers(up):
@@ -664,15 +665,15 @@ def test_a_left_join_stops_only_where_no_group_without_a_partner_can_decide(up):
     assert stops(counts, focus={"column": "lane", "values": ["1"]})
 
 
-def test_I15_the_fraction_of_an_index_lookup_is_true(up):
-    """It reads only what the sample's keys lead to, whether it fills a directory or, with too many values for one, seeks."""
+def test_I15_the_fraction_of_a_partner_is_true(up):
+    """Its columns are read only where the sample's keys lead."""
     cluster = up(SMALL)
     cluster.load("events", f"SELECT i // 2 AS quote, {uniform(1)} AS revenue {ROWS}")
     cluster.load("quotes", f"SELECT i AS quote, {uniform(2)} AS cost, (i % 9)::INT AS grade FROM range(1000000) AS rows(i)", "--shard-key quote")
-    fields = {"without": ["cached_lookups", "gathered_lookups", "shuffled_joins"], "seed": 1}
+    fields = {"seed": 1}
     for column in ("cost", "grade"):
         sql = f"SELECT AVG(revenue * {column}) FROM events e JOIN quotes q ON q.quote = e.quote"
-        assert any("index lookup" in line for (line,) in cluster.sql(f"EXPLAIN {sql}", **fields))
+        assert any("joined columns" in line for (line,) in cluster.sql(f"EXPLAIN {sql}", **fields))
         shown = [update["inputs"] for update in cluster.updates(sql, max_step=1 / 16, **fields)]
         assert len(shown) > 10 and all(it["q"] == it["e"] for it in shown), shown
 

@@ -36,7 +36,10 @@ def cut_off(cluster, client):
 
 
 @pytest.mark.apart
-@pytest.mark.parametrize("shape, without", [("hash lookup", []), ("index lookup", ["cached_lookups"])])
+@pytest.mark.parametrize(
+    "shape, without",
+    [("joined columns", []), ("hash lookup", ["joined_columns"]), ("partitioned lookup", ["cached_lookups"])],
+)
 def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape, without):
     """A DELETE gives a table and the projections that it spares the same mark. Workers must still tell their indexes apart."""
     cluster = up(f"--workers 2 {SMALL}")
@@ -79,8 +82,9 @@ def test_J01_two_projections_of_one_table_are_told_apart_after_a_delete(up):
     until_built(cluster)
     cluster.both("DELETE FROM products WHERE id = 5")
     for sql in queries:
-        assert "from projection" in plan(cluster, sql)
-        cluster.check(sql)
+        for without in (["joined_columns"], []):
+            assert "from projection" in plan(cluster, sql, without=without)
+            cluster.check(sql, without=without)
 
 
 def test_J02_a_partitioned_lookup_is_right_after_the_partitions_grow(up):
@@ -219,7 +223,7 @@ def test_J07_a_deviation_reaches_exact_when_a_filter_drops_a_sentinel(up):
     cluster.check(f"{sql} WHERE p.price < 1000000")
 
 
-def test_J08_an_index_lookup_is_right_after_the_partitions_grow(up):
+def test_J08_a_large_lookup_is_right_after_the_partitions_grow(up):
     """Which keys are heavy depends on the number of partitions. A warm worker and a cold one must cut the same slices."""
     cluster = up(f"--workers 2 --copies 2 --partitions 2 --layout fixed {SMALL}")
     sales = "SELECT i AS id, CAST(hash(i) % 600000 AS BIGINT) AS item, i % 1000 AS price FROM range(1800000) r(i)"
@@ -231,7 +235,7 @@ def test_J08_an_index_lookup_is_right_after_the_partitions_grow(up):
         cluster.load("items", items, "--shard-key item")
     sql = "SELECT COUNT(*), SUM(s.price), SUM(i.weight) FROM sales s JOIN items i ON i.item = s.item"
     large = {"without": ["cached_lookups"], "max_step": 0.02}  # As if there were over 8 million items.
-    assert "index lookup" in plan(cluster, sql, **large)
+    assert "partitioned lookup" in plan(cluster, sql, **large)
 
     def check_while_changing_over(warm, cold):
         for update in cluster.updates(sql, **large):
@@ -295,4 +299,16 @@ def test_AD04_a_shuffled_join_ends_though_some_of_its_streams_have_no_rows_to_bu
     cluster.load("months", "SELECT make_date(2025, i + 1, 1) AS start, i // 3 + 1 AS quarter FROM range(12) AS rows(i)")
     rows = "months m LEFT JOIN orders o ON date_trunc('month', o.day) = m.start"
     for wanted in ["quarter = 1", "quarter = 2", "quarter = 3", "quarter = 4", "start = '2025-02-01'"] * 2:
-        cluster.check(f"SELECT start, MAX(day), SUM(price) FROM {rows} WHERE {wanted} GROUP BY 1", seconds=60)
+        cluster.check(f"SELECT start, MAX(day), SUM(price) FROM {rows} WHERE {wanted} GROUP BY 1", seconds=60, without=["estimates"])
+
+
+def test_two_patterns_on_a_partner_of_very_many_texts_follow_its_corrections(up):
+    cluster = up("--workers 2")
+    name = "CASE WHEN i % 97 > 0 THEN md5(i::VARCHAR) END"
+    cluster.load("parts", f"SELECT i AS part, {name} AS name, i % 50 AS cost FROM range(300000) r(i)", "--shard-key part")
+    cluster.load("sales", "SELECT i AS id, i * 7 % 310000 AS part, i % 3 AS g FROM range(600000) r(i)", "--shard-key id")
+    join = "SELECT g, COUNT(*), SUM(cost) FROM sales LEFT JOIN parts USING (part)"
+    for turn in range(8):
+        cluster.check(f"{join} WHERE COALESCE(name, 'ab') LIKE '%ab%' AND COALESCE(name, '') NOT LIKE '%c{turn}%' GROUP BY g")
+        cluster.sql(correction := f"UPDATE parts SET name = 'ab' || part, cost = 7 WHERE part % 1000 = {turn}")
+        cluster.duckdb.execute(correction)

@@ -1834,8 +1834,11 @@ def test_a_string_keeps_its_quotes_in_a_column_that_is_named_json(up, tmp_path):
     cluster.run("load", "t", file, "--type", "p=JSON", "--null", "-")
     assert column(cluster, "SELECT p FROM t ORDER BY id") == ['{"c":1}', *map(json.dumps, values[1:-1]), None]
     assert column(cluster, "SELECT p->>'c' FROM t ORDER BY id") == ["1"] + [None] * 5
-    cluster.run("load", "t", file, "--type", "p=VARCHAR", "--replace")
-    assert column(cluster, "SELECT p FROM t WHERE id = 2") == ["abc"]
+    cluster.run("load", "u", file, "--type", "p=VARCHAR")
+    assert column(cluster, "SELECT p FROM u WHERE id = 2") == ["abc"]
+    # The table's column stays JSON, which a string without its quotes is not.
+    assert "is not JSON" in cluster.run("load", "t", file, "--type", "p=VARCHAR", "--replace", check=False).stderr
+    assert column(cluster, "SELECT p FROM t WHERE id = 2") == ['"abc"']
 
 
 def test_a_load_says_that_an_empty_string_among_numbers_is_null(up, tmp_path):

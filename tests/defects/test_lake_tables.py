@@ -6,6 +6,7 @@ import itertools
 import json
 import shutil
 import sqlite3
+from pathlib import Path
 
 import deltalake
 import pyarrow as pa
@@ -179,6 +180,8 @@ def rest(tmp_path):
         return Response(json.dumps(body), status, content_type="application/json")
 
     def answer(request):
+        if request.path == "/api/v1/oauth/tokens" and request.form["scope"] != "catalog":
+            return reply(400, error="invalid_scope", error_description="No such scope")
         if request.path == "/api/v1/oauth/tokens" and request.form["client_secret"] == "hush":
             return reply(200, access_token="sesame", token_type="bearer")
         if request.headers.get("Authorization") != "Bearer sesame":
@@ -233,6 +236,19 @@ def test_a_rest_catalogs_refusal_says_what_to_check(cluster, rest, name, secret,
     overwritten(catalog)
     said = refusal(cluster, f"iceberg+{url}/{name}", env={"BALLPARK_ICEBERG_CREDENTIAL": f"me:{secret}"})
     assert words in said and secret not in said
+
+
+def test_GA28_a_refusal_of_oauth_names_its_cause(cluster, rest):
+    variables = {"BALLPARK_ICEBERG_CREDENTIAL": "me:hush", "BALLPARK_ICEBERG_SCOPE": "everything"}
+    said = refusal(cluster, f"iceberg+{rest[1]}/n.t?warehouse=prod", env=variables)
+    assert "invalid_scope: No such scope" in said and "BALLPARK_ICEBERG_SCOPE" in said
+
+
+def test_GA29_a_later_version_of_icebergs_format_is_refused(cluster, tmp_path):
+    file = Path(overwritten(iceberg(tmp_path)).metadata_location.removeprefix("file://"))
+    assert loaded(cluster, file) == [[7]]
+    file.write_text(json.dumps({**json.loads(file.read_text()), "format-version": 4}))
+    assert "format-version 4" in refusal(cluster, file)
 
 
 # The files of a table

@@ -101,7 +101,7 @@ def test_a_load_that_added_columns_can_be_undone(cluster, loads, flags, kept):
 
     assert loads("n,m\n6,7\n")
     cluster.run("undo", "t", "wider")
-    assert "corrected since" in refusal(cluster, "undo", "t", "first")
+    assert "gained or lost columns since" in refusal(cluster, "undo", "t", "first")
     assert cluster.sql("SELECT * FROM t ORDER BY n") == [[1, None], [2, None], [3, None], [6, 7]]
 
 

@@ -305,7 +305,7 @@ def test_a_long_statement_that_is_quick_to_plan_gets_its_projection(up):
     cluster.load("e", "SELECT i AS id, (hash(i) % 1000000)::BIGINT AS k, i % 100 AS x FROM range(3000000) r(i)", "--shard-key id")
     cluster.load("p", "SELECT i AS id, i AS k, i % 7 AS v FROM range(1000000) r(i)", "--shard-key id")
     sql = f"SELECT v, SUM(x) FROM e JOIN p ON e.k = p.k GROUP BY 1 /* {'x' * 40000} */"
-    eventually(lambda: cluster.sql(sql) and cluster.sql("SHOW PROJECTIONS"))
+    eventually(lambda: cluster.sql(sql, without=["joined_columns"]) and cluster.sql("SHOW PROJECTIONS"))
 
 
 def test_H07_abandoned_plans_hold_up_nobody(start):
@@ -554,6 +554,16 @@ def test_H22_a_shuffled_join_on_full_disks_ends(start):
         fill_disk(cluster, worker)
     cluster.check("SELECT SUM(x) FROM a")
     assert Query(cluster, sql, without=without).outcome(30) not in ("running", "waiting")
+
+
+def test_a_shuffled_join_does_without_an_owner_whose_disk_is_full(start):
+    cluster = start("--workers 3 --layout fixed --worker-flag=--shuffle-memory=16")
+    for table in "ab":
+        cluster.load(table, "SELECT i AS id, (hash(i) % 200000)::BIGINT AS k, hash(i + 1) % 1000 AS x FROM range(1500000) r(i)", "--shard-key id")
+    fill_disk(cluster, "worker-0")
+    without = ["cached_lookups", "sought_lookups", "gathered_lookups", "partitioned_lookups"]
+    last = cluster.last("SELECT SUM(a.x * b.x) FROM a JOIN b ON a.k = b.k", without=without)
+    assert last["state"] == "exact" and "no more estimates" not in json.dumps(last)
 
 
 def test_H23_a_rollup_under_a_window_spills(start):

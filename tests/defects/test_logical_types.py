@@ -5,7 +5,9 @@ import decimal
 import uuid
 
 import psycopg
+import pyarrow as pa
 import pytest
+from harness import Refused
 from test_conversions import count, refusal
 from test_security import postgres
 
@@ -99,6 +101,46 @@ def test_a_string_that_is_appended_to_a_json_column_keeps_its_quotes(cluster):
     assert cluster.sql("SELECT x::VARCHAR, COUNT(*) FROM appended GROUP BY 1 ORDER BY 1") == [['"5"', 2], ["5", 2]]
 
 
+CUT_SHORT = """'{"fuel": 1'"""
+
+
+@pytest.mark.parametrize("way", ["insert", "select", "update", "csv", "arrow"])
+def test_GA27_a_json_column_takes_only_json(cluster, way):
+    table = f"terms_by_{way}"
+    cluster.sql(f"CREATE TABLE {table} (n BIGINT, x JSON)")
+    cluster.sql(f"""INSERT INTO {table} VALUES (1, '{{"fuel": 12}}'), (2, NULL), (3, ' 5 ')""")
+    sql = {
+        "insert": f"INSERT INTO {table} VALUES (4, {CUT_SHORT})",
+        "select": f"INSERT INTO {table} SELECT n, {CUT_SHORT} FROM docks",
+        "update": f"UPDATE {table} SET x = {CUT_SHORT}",
+    }
+    try:
+        if way == "csv":
+            said = cluster.run("load", table, "-", input='n,x\n4,"{""fuel"": 1"\n', check=False).stderr
+        else:
+            said = send_text(cluster, table, {}) if way == "arrow" else cluster.last(sql[way])
+    except Refused as error:
+        said = error
+    assert "is not JSON" in str(said)
+    assert cluster.sql(f"SELECT x::VARCHAR FROM {table} ORDER BY n") == [['{"fuel": 12}'], [None], [" 5 "]]
+
+
+def send_text(cluster, table, metadata):
+    rows = pa.record_batch({"n": [4], "x": ["no JSON"]}, metadata=metadata)
+    body = rows.schema.serialize().to_pybytes() + rows.serialize().to_pybytes() + b"\xff" * 4 + bytes(4)
+    return cluster.http("POST", f"/v1/tables/{table}/load", body).read()
+
+
+def test_what_an_earlier_release_let_into_a_json_column_is_kept(up, tmp_path):
+    cluster, copy = up("--workers 1"), up("--workers 1")
+    cluster.sql("CREATE TABLE t (n BIGINT, x JSON)")
+    send_text(cluster, "t", {"ballpark.as_marked": "true"})
+    cluster.sql("UPDATE t SET n = 5")
+    cluster.run("backup", tmp_path / "backup")
+    copy.run("restore", tmp_path / "backup")
+    assert copy.sql("SELECT n, x::VARCHAR FROM t") == [[5, "no JSON"]]
+
+
 def test_a_time_in_a_tuple_compares_by_value(cluster):
     """DuckDB compares these as texts, so it cannot be asked."""
     assert cluster.sql("SELECT n FROM docks WHERE (opens, n) IN (('9:00', 18), ('9:30', 0))") == [[18]]
@@ -161,8 +203,18 @@ def test_N12_nothing_is_rounded_to_a_numeric_with_no_precision(cluster):
 
 def test_N16_a_float_column_rounds_a_fraction_but_changes_no_whole_part(cluster, tmp_path):
     cluster.sql("CREATE TABLE floats (x FLOAT)")
-    kept = ["0.1", "0.999999999", "12345.67", "59.913868", "1e20", "1.00000002e20", "3.4028235e38"]
-    for value in [*kept, "1234567.89", "16777216.25", "1.6777217e7", "16777217.25", "-16777217.25", "1e-60"]:
+    kept = [
+        "0.1",
+        "0.999999999",
+        "12345.67",
+        "59.913868",
+        "1234567.89",
+        "16777216.25",
+        "1e20",
+        "1.00000002e20",
+        "3.4028235e38",
+    ]
+    for value in [*kept, "1.6777217e7", "16777217.25", "-16777217.25", "1e-60"]:
         (file := tmp_path / f"x{value}.csv").write_text(f"x\n{value}\n")
         assert (cluster.run("load", "floats", file, check=False).returncode == 0) == (value in kept), value
     assert count(cluster, "floats") == len(kept)
@@ -173,17 +225,7 @@ def test_N16_insert_and_update_change_no_whole_part_of_a_float(cluster):
     cluster.sql("INSERT INTO singles VALUES (1, 16777217, 0.5), (2, 1, NULL)")
     writes = ["UPDATE singles SET x = {}", "INSERT INTO singles (x) VALUES ({})", "INSERT INTO singles (x) SELECT {}"]
     for write in writes:
-        for value in [
-            "16777217",
-            "'16777217'",
-            "1.6777217e7",
-            "-16777217.25",
-            "1e-60",
-            "16777216.25",
-            "1234567.89",
-            "'1234567.89'",
-            "1234567.89e0",
-        ]:
+        for value in ["16777217", "'16777217'", "1.6777217e7", "-16777217.25", "1e-60"]:
             assert "CAST(.. AS FLOAT)" in refusal(cluster, write.format(value)), (write, value)
     assert "CAST(.. AS FLOAT)" in refusal(cluster, "UPDATE singles SET x = n")
     assert cluster.sql("SELECT x FROM singles ORDER BY id") == [[0.5], [None]]
@@ -194,6 +236,31 @@ def test_N16_insert_and_update_change_no_whole_part_of_a_float(cluster):
     assert cluster.sql("SELECT x::BIGINT, COUNT(*) FROM singles GROUP BY 1") == [[16777216, 2 + 2 * len(kept)]]
 
 
+@pytest.mark.parametrize(
+    "number, is_kept",
+    [
+        *(
+            (it, True)
+            for it in ["-122.419416", "151.2093001", "1234567.89", "8388609.5", "16777215.75", "16777216.25", "6.02e23"]
+        ),
+        *((it, False) for it in ["16777217", "123456789.5", "1e39", "1e-60"]),
+    ],
+)
+def test_every_way_into_a_float_rounds_and_refuses_alike(cluster, tmp_path, number, is_kept):
+    cluster.sql("DROP TABLE IF EXISTS places")
+    cluster.sql("CREATE TABLE places (x FLOAT)")
+    cluster.sql("INSERT INTO places VALUES (NULL)")
+    (tmp_path / "x.csv").write_text(f"x\n{number}\n")
+    (tmp_path / "x.jsonl").write_text(f'{{"x": {number}}}\n')
+    ways = [("query", f"UPDATE places SET x = {number}")]
+    ways += [("query", f"INSERT INTO places VALUES ({it})") for it in [number, f"'{number}'", f"'{number}'::DOUBLE"]]
+    ways += [("load", "places", tmp_path / name) for name in ["x.csv", "x.jsonl"]]
+    for way in ways:
+        assert (cluster.run(*way, check=False).returncode == 0) == is_kept, way
+    (nearest,) = cluster.duckdb.execute(f"SELECT '{number}'::FLOAT::DOUBLE").fetchone()
+    assert cluster.sql("SELECT x::DOUBLE FROM places") == ([[nearest]] * len(ways) if is_kept else [[None]])
+
+
 def test_W08_insert_and_update_change_no_whole_number_in_a_double(cluster):
     cluster.sql("CREATE TABLE long_ids (n BIGINT, x DOUBLE)")
     cluster.sql(
@@ -201,7 +268,20 @@ def test_W08_insert_and_update_change_no_whole_number_in_a_double(cluster):
     )
     writes = ["UPDATE long_ids SET x = {}", "INSERT INTO long_ids (x) SELECT {} FROM long_ids"]
     for write in writes:
-        for value in ["n", "9007199254740993", "'9007199254740993'"]:
+        for value in ["n", "9007199254740993", "'9007199254740993'", "'1e999'"]:
             assert "CAST(.. AS DOUBLE)" in refusal(cluster, write.format(value)), (write, value)
     cluster.sql("UPDATE long_ids SET x = CAST(n AS DOUBLE) WHERE n > 3")
     assert cluster.sql("SELECT x FROM long_ids ORDER BY n") == [[1e300], [2.5], [1e16], [2.0**53]]
+
+
+def test_RH01_a_stored_time_of_day_is_written_as_the_same_text_as_any_other(up):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT unnest(['09:30:00.5', '09:30:00', '10:00:00.00012', NULL]::TIME[]) AS opens")
+    cluster.both("INSERT INTO t SELECT CAST(opens AS VARCHAR) FROM t")
+    cluster.both("UPDATE t SET opens = CAST(opens AS VARCHAR)")
+    cluster.check("SELECT COUNT(*) FROM t WHERE opens = '09:30:00.5'")
+    cluster.check("SELECT COUNT(*) FROM t WHERE CAST(opens AS VARCHAR) = CAST(TIME '09:30:00.5' AS VARCHAR)")
+    cluster.check(
+        "SELECT TRY_CAST(opens AS VARCHAR), 'at ' || opens, concat(opens, '!'), concat_ws(' ', 'at', opens) FROM t"
+    )
+    cluster.check("SELECT CAST(opens AS VARCHAR), COUNT(*) FROM t GROUP BY 1")

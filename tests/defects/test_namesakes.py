@@ -69,8 +69,8 @@ def test_SG05_a_replacement_that_has_rows_keeps_its_name_while_it_is_away(up):
         eventually(lambda: '"ready"' in log.read_text(), 30)
         cluster.resume("worker-0")
         cluster.load("t", ids(0, 1000))
-        eventually(lambda: not status(cluster)["upkeep"]["away"])
-    eventually(lambda: status(cluster)["upkeep"]["away"], 20)
+        eventually(lambda: (status(cluster)["upkeep"] or {}).get("away") == [])
+    eventually(lambda: (status(cluster)["upkeep"] or {}).get("away"), 20)
     with pytest.raises(AssertionError):
         eventually(lambda: status(cluster)["workers"][0]["host"] != "extra", 3)
     with namesake(cluster):

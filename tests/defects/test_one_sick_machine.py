@@ -55,6 +55,22 @@ def test_SC06_status_names_a_worker_that_can_read_none_of_its_files(faulty):  # 
     eventually(lambda: not disk_faults(cluster))
 
 
+@pytest.mark.parametrize("deleted_by", ["the sweep", "hand"])
+def test_SG08_a_worker_with_no_segment_left_is_well_once_its_disk_is_mended(faulty, deleted_by):  # noqa: F811
+    cluster = faulty("--workers 1 --partitions 1 --coordinator-flag=--history-seconds=2")
+    cluster.load("t", ids(0, 1000))
+    cluster.harm("worker-0", "unreadable")
+    eventually(lambda: disk_faults(cluster) == {"worker-0"})
+    cluster.sql("DROP TABLE t")
+    if deleted_by == "hand":
+        for file in folder(cluster, "worker-0").glob("segments/*"):
+            file.unlink(missing_ok=True)
+    eventually(lambda: not segments(cluster, "worker-0"), seconds=180)
+    assert disk_faults(cluster) == {"worker-0"}
+    cluster.mend()
+    eventually(lambda: not disk_faults(cluster))
+
+
 @pytest.mark.parametrize("fault", ["garbling", "garbling_much"])
 def test_a_copy_of_a_table_ends_on_a_coordinator_whose_disk_damages_writes(faulty, fault):  # noqa: F811
     cluster = faulty("--workers 2 --partitions 4 --layout fixed")

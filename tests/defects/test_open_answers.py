@@ -1,4 +1,4 @@
-"""Open bugs of answers, most of which no rule can tell from sound use. docs/known-issues.md describes them."""
+"""Answers that are wrong or refused, as docs/limits.md and docs/known-issues.md describe."""
 
 import pytest
 import sqlalchemy
@@ -43,7 +43,6 @@ def test_W23_sqlalchemy_divides_integers_without_a_fraction(cluster):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT DISTINCT ON (n) n FROM t",
         "SELECT m FROM t, LATERAL (SELECT n AS m) u",
         "SELECT n FROM t EXCEPT ALL SELECT 1",
     ],
@@ -52,6 +51,9 @@ def test_W73_sound_sql_is_answered(cluster, sql):
     expect(answer(cluster, sql) == [[7]])
 
 
-def test_QG02_a_tables_alias_may_be_the_name_of_a_column(cluster):
-    cluster.load("u", "SELECT 1 AS k, 'x' AS a, 'y' AS b")
-    expect(answer(cluster, "SELECT COUNT(*) FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.k = a.k)") == [[1]])
+def test_CH06_a_column_may_be_selected_beside_a_star_that_has_it(cluster):
+    expect(answer(cluster, "SELECT n, * FROM t") == [[7, 7]])
+
+
+def test_an_order_may_name_a_column_whose_name_is_also_an_alias(cluster):
+    expect(answer(cluster, "SELECT -t.n AS n FROM t ORDER BY t.n") == [[-7]])

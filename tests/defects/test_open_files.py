@@ -1,7 +1,7 @@
-"""Open bugs of loading files. docs/known-issues.md describes them."""
+"""Open bugs of loading files. docs/limits.md and docs/known-issues.md describe them."""
 
 import pytest
-from sources import accepts, value
+from sources import accepts, answer, value
 from test_remnants import StillOpen
 
 UNMARKED = {
@@ -38,4 +38,27 @@ def test_what_nothing_marks_is_read_as_it_was_meant(cluster, bug):
 )
 def test_data_that_looks_like_something_else_loads(cluster, bug, text):
     if not accepts(cluster, "load", bug.lower(), "-", input=text):
+        raise StillOpen
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+def test_W08_a_load_rounds_no_fraction_into_a_float(cluster):
+    cluster.sql("CREATE TABLE shares (x FLOAT)")
+    done = cluster.run("load", "shares", "-", input="x\n0.999999999\n", check=False)
+    if done.returncode == 0 and value(cluster, "SELECT x FROM shares") == 1:
+        raise StillOpen
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+def test_W08_a_bare_numeric_of_an_earlier_release_rounds_nothing(cluster):
+    """That release stored such a column just as this one."""
+    cluster.sql("CREATE TABLE rates (x DECIMAL(18, 3))")
+    if answer(cluster, "INSERT INTO rates VALUES (0.12345)") and float(value(cluster, "SELECT x FROM rates")) == 0.123:
+        raise StillOpen
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen)
+def test_OH04_the_escapes_of_a_databases_text_dump_are_read(cluster):
+    is_loaded = accepts(cluster, "load", "dumped", "-", "--backslash-escapes=yes", input="id\tnote\n1\ttwo\\nlines\n")
+    if is_loaded and value(cluster, "SELECT note FROM dumped") != "two\nlines":
         raise StillOpen

@@ -46,10 +46,10 @@ def give_clock(cluster, names, offset):
     return set_clock
 
 
-def expire(cluster, table):
-    """Returns once a retention of a year has deleted something."""
+def expire(cluster, table, max_gap="100 years"):
+    """Returns once a retention of a year has deleted something. No gap holds it, so only its doubt of the clocks can."""
     before = count(cluster, table)
-    cluster.sql(f"ALTER TABLE {table} SET (retention = '1 year')")
+    cluster.sql(f"ALTER TABLE {table} SET (retention = '1 year', max_gap = '{max_gap}')")
     eventually(lambda: count(cluster, table) < before)
 
 

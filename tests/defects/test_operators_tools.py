@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 
+import pytest
 from harness import BINARY, eventually
 from test_backups import kill_after
 from test_one_sick_machine import listed
@@ -59,6 +60,47 @@ def test_SG02_a_backup_keeps_the_rows_of_a_table_that_took_the_name_of_one_left_
     lose(rebuilt | load("t", ids(1000, 1005)))
     assert "the earlier backup stays" in cluster.run("backup", backup, check=False).stderr
     assert {file.name for file in rebuilt} <= {file.name for file in (backup / "segments").iterdir()}
+
+
+def load_and_lose(cluster, table):
+    before = segments(cluster, "worker-0")
+    cluster.load(table, ids(0, 10))
+    cluster.kill("worker-0")
+    for file in segments(cluster, "worker-0") - before:
+        (folder(cluster, "worker-0") / "segments" / file).unlink()
+    cluster.start("worker-0")
+
+
+def rows_in(backup):
+    tables = json.loads((backup / "backup.json").read_text())["tables"]
+    return {table["name"]: table["rows"] for table in tables if table["name"] != "query_history"}
+
+
+def test_LG04_a_backup_that_lacks_a_table_is_renewed_after_drops_and_renamings(up):
+    cluster = up(ONE)
+    backup = cluster.folder / "backup"
+    for table in "scratch", "sales":
+        cluster.load(table, ids(0, 5))
+    load_and_lose(cluster, "t")
+    assert "the backup lacks t" in cluster.run("backup", backup, check=False).stderr
+    for change in "DROP TABLE scratch", "ALTER TABLE sales RENAME TO orders", "ALTER TABLE t RENAME TO torn":
+        cluster.sql(change)
+        assert "the backup lacks t" in cluster.run("backup", backup, check=False).stderr, change
+    assert rows_in(backup) == {"orders": 5}
+
+
+def test_a_backup_keeps_a_table_that_was_rewritten_and_changed_names_with_one_left_out(up):
+    cluster = up(ONE)
+    backup = cluster.folder / "backup"
+    cluster.load("rebuilt", ids(0, 1000))
+    load_and_lose(cluster, "t")
+    assert "the backup lacks t" in cluster.run("backup", backup, check=False).stderr
+    for change in "DROP TABLE t", "ALTER TABLE rebuilt RENAME TO t", "UPDATE t SET kind = kind + 1":
+        cluster.sql(change)
+    cluster.load("rebuilt", ids(0, 1))
+    load_and_lose(cluster, "t")
+    assert "the earlier backup stays" in cluster.run("backup", backup, check=False).stderr
+    assert rows_in(backup) == {"rebuilt": 1000}
 
 
 def test_a_refused_restore_leaves_no_table(up):
@@ -152,3 +194,16 @@ def test_trust_disk_has_a_variable():
 def test_a_command_whose_error_cannot_be_written_does_not_panic(tmp_path):
     with open("/dev/full", "w") as full:
         assert subprocess.run([BINARY, "cluster", "down", "--dir", tmp_path], stderr=full, check=False).returncode == 1
+
+
+@pytest.mark.apart
+def test_OH05_a_tokens_file_is_not_empty_just_because_it_is_being_copied(up):
+    cluster = up(ONE)
+    file = cluster.dir / "credentials/tokens"
+    lines = file.read_text()
+    file.write_text("")
+    cluster.http("GET", "/v1/me")
+    eventually(lambda: cluster.run("query", "SELECT 1", check=False).returncode)
+    for text in lines, "", lines:
+        file.write_text(text)
+        cluster.http("GET", "/v1/me")

@@ -42,12 +42,14 @@ def test_K05_a_worker_on_two_cores_gives_way_to_its_coordinator(start):
     assert worker == min(19, coordinator + 5)
 
 
+@pytest.mark.speed
 def test_K05_a_line_may_be_a_third_of_a_second_late_and_still_in_time(start):
     cluster = start("--workers 1")
     sent = [line["elapsed_ms"] for line in islice(cluster.updates(ENDLESS), 9)]
     assert sorted(later - earlier for earlier, later in pairwise(sent))[4] < 667
 
 
+@pytest.mark.speed
 @pytest.mark.xfail(strict=False, reason="200 plans take more processor time than such a machine gives in a second")
 def test_K05_a_burst_has_its_first_lines_in_a_second_while_other_programs_fill_the_cores(start):
     cluster = start("--workers 2 --layout fixed")
@@ -64,6 +66,7 @@ def test_K05_a_burst_has_its_first_lines_in_a_second_while_other_programs_fill_t
     assert not late
 
 
+@pytest.mark.speed
 @pytest.mark.xfail(strict=False, reason="the first 256 are served, and take such a cluster minutes")
 def test_a_slow_cluster_answers_at_once_15_s_after_an_overload(start):
     cluster = start("--workers 1 --partitions 4 --layout fixed")

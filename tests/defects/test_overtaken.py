@@ -204,9 +204,12 @@ def test_a_resume_does_not_put_back_the_clock_of_a_statement_timeout(up, streams
     assert ending["error"]["code"] == "timeout"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RA09: a replay must repeat its token")
-def test_RA09_the_time_of_a_replay_counts_at_the_next_resume(up):
-    cluster = up("--workers 1 --layout fixed")
+ELSEWHERE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RA09: a replay must repeat its token")
+
+
+@pytest.mark.parametrize("next_at", [0, pytest.param(1, marks=ELSEWHERE)], ids=["same_coordinator", "another"])
+def test_RA09_the_time_of_a_replay_counts_at_the_next_resume(up, next_at):
+    cluster = up("--workers 1 --layout fixed --coordinators 2")
     cluster.load("t", "SELECT i AS id FROM range(2000000) t(i)")
     sql = "SELECT SUM(id % 7) FROM t"
     stopped = cluster.last(sql, until=0.2)
@@ -218,7 +221,7 @@ def test_RA09_the_time_of_a_replay_counts_at_the_next_resume(up):
     cluster.resume("worker-0")
     cluster.sql("ALTER USER admin SET statement_timeout = '15s'")
     try:
-        ending = cluster.last(sql, resume=update["resume"], until=0.2)
+        ending = cluster.last(sql, resume=update["resume"], until=0.2, url=cluster.urls[next_at])
     except Refused as refusal:
         ending = json.loads(refusal.body)
     if "error" not in ending:

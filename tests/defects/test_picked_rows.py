@@ -219,15 +219,42 @@ def test_AF07_a_limit_among_rows_that_tie_in_a_key_covers(like_lanes):
     assert_rows_cover(like_lanes, "15%", lambda db: db.execute(sql), "SELECT lane, COUNT(*) FROM t GROUP BY 1")
 
 
-BEST_LANES = "SELECT lane, AVG(price) AS v FROM t GROUP BY 1 ORDER BY 2 DESC"
+LANES = "SELECT lane, AVG(price) AS v FROM t GROUP BY 1"
+BEST_LANES = f"{LANES} ORDER BY 2 DESC"
 
 
-def test_AF08_the_first_rows_of_a_cursor_cover(like_lanes):
+@pytest.mark.parametrize(
+    "around",
+    [
+        "{}",
+        "SELECT lane, v, v_low, v_high FROM ({}) d LIMIT 10000",
+        f"SELECT lane, v, v_low, v_high FROM ({LANES}) d ORDER BY v DESC",
+    ],
+    ids=["plain", "CH01_limit", "CH01_sort"],
+)
+def test_AF08_the_first_rows_of_a_cursor_cover(like_lanes, around):
     def first_rows(db):
         with db.transaction(), db.cursor("top") as cursor:
-            return cursor.execute(BEST_LANES).fetchmany(10)
+            return cursor.execute(around.format(BEST_LANES)).fetchmany(10)
 
     assert_rows_cover(like_lanes, "1%", first_rows, BEST_LANES)
+
+
+def test_CH02_the_greatest_by_a_coarser_key_of_the_same_name_covers(like_lanes):
+    zones = f"SELECT lane // 250 AS lane, v, v_low, v_high FROM ({LANES}) d"
+    sql = f"SELECT lane, MAX(v), MAX(v_low), MAX(v_high) FROM ({zones}) e GROUP BY 1"
+    truths = f"SELECT lane // 250, MAX(v) FROM ({LANES}) GROUP BY 1"
+    assert_rows_cover(like_lanes, "1%", lambda db: db.execute(sql), truths)
+
+
+def test_rows_that_a_provisional_column_picks_cover(like_lanes):
+    """A lane has about one dear row in a sample, so those that are seen to have any have too many."""
+    dear = "SUM(CASE WHEN price > 529.7 THEN 20 ELSE 1 END)"
+    lanes = (
+        f"SELECT lane, {dear} AS v, MAX(CASE WHEN price > 529.7 THEN 'dear' ELSE 'cheap' END) AS kind FROM t GROUP BY 1"
+    )
+    sql = f"SELECT lane, v, v_low, v_high FROM ({lanes}) d WHERE kind > 'cheap'"
+    assert_rows_cover(like_lanes, "50%", lambda db: db.execute(sql), f"SELECT lane, v FROM ({lanes})")
 
 
 CAPPED = """
@@ -255,3 +282,16 @@ def test_AF08_the_rows_that_jdbc_caps_an_answer_to_cover(like_lanes, tmp_path, s
     java = ["java", "-cp", "/usr/share/java/postgresql.jar", program, url, like_lanes.token, sql]
     rows = [map(float, line.split()) for line in subprocess.check_output(java, text=True).splitlines()]
     assert_held([holds({"low": low, "high": high}, truths[lane]) for lane, low, high in rows])
+
+
+def test_groups_cover_at_a_stop_for_which_a_share_of_them_is_enough(up):
+    """The groups that end such a query are those whose intervals happen to be narrow."""
+    cluster = up(SMALL)
+    rows = f"SELECT i AS id, (hash(i) % 40)::INT AS lane, -ln({uniform(1)} + 1e-9) AS price {ROWS}"
+    cluster.load("quotes", rows, "--shard-key id")
+    sql = "SELECT lane, AVG(price) FROM quotes GROUP BY lane"
+    stops = ask(cluster, sql, 100, moment=stop, until=0.025, largest="all", share=0.25)
+    assert len(stops) > 50
+    truths = dict(cluster.duckdb.execute(sql).fetchall())
+    narrowest = [sorted(it["rows"], key=lambda row: row[1]["high"] / row[1]["low"])[:10] for it in stops]
+    assert_held([holds(cell, truths[lane]) for rows in narrowest for lane, cell in rows])

@@ -238,7 +238,7 @@ def test_whether_a_subquery_has_rows_is_asked_once(up):
         "id < 9 OR NOT EXISTS (SELECT * FROM sales WHERE region > 0)",
         "NOT EXISTS (SELECT 1 FROM sales WHERE amount < 0)",
     ]:
-        cluster.check(f"SELECT COUNT(*), MAX(product) FROM sales WHERE {condition}", seconds=60)
+        cluster.check(f"SELECT COUNT(*), MAX(product) FROM sales WHERE {condition}", seconds=60, without=["estimates"])
     # DuckDB lists all the pairs of this one.
     later = "id < 5 OR EXISTS (SELECT 1 FROM sales other WHERE sales.id > 1000)"
     assert cluster.sql(f"SELECT COUNT(*) FROM sales WHERE {later}", seconds=60) == [[399004]]

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, Refused, eventually
-from test_catalog import listens, sleep_through
+from test_catalog import change_node, listens, sleep_through
 from test_durability import count, count_or_none, data_dir, ids, keep_catalog, status
 
 SMALL = "--layout fixed --worker-flag=--memory=300 --worker-flag=--threads=1 --coordinator-flag=--memory=600"
@@ -26,8 +26,9 @@ exec etcd "${@/#--peer-skip-client-san/--experimental-peer-skip-client-san}"
 
 
 def replicas(cluster):
-    """The members of the last replica set that was adopted."""
-    adoptions = [line for line in cluster.log("coordinator-0").splitlines() if "new replica set" in line]
+    """The members of the last replica set that was adopted. Any coordinator may lead while the cluster starts."""
+    logs = "".join(cluster.log(name) for name in cluster.nodes if name.startswith("coordinator"))
+    adoptions = sorted(line for line in logs.splitlines() if "new replica set" in line)
     return re.findall(r"worker-\d+", adoptions[-1]) if adoptions else []
 
 
@@ -214,3 +215,27 @@ def test_W46_damage_that_etcd_is_slow_to_find_does_not_block_a_cold_start(up, tm
     cluster.variables["BALLPARK_ETCD_PROGRAM"] = str(program)
     cluster.manage("up")
     assert count(cluster) == 10
+
+
+ONLY_ONE_ZONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk of the other zone was in reach")
+
+
+@pytest.mark.parametrize("is_all_away", [False, pytest.param(True, marks=ONLY_ONE_ZONE)])
+def test_a_load_outlives_the_catalog_and_the_zone_of_all_the_replicas_that_were_up(up, is_all_away):
+    cluster = up(f"--workers 8 --zones 2 {SMALL} --coordinator-flag=--away-seconds=3600")
+    in_zone = [{name for name, node in cluster.nodes.items() if node.get("zone") == f"zone-{n}"} for n in (0, 1)]
+    eventually(lambda: [len(zone.intersection(replicas(cluster))) for zone in in_zone] == [3, 3])
+    cluster.load("t", ids(0, 1000))
+    put_back = keep_catalog(cluster)
+    away = in_zone[1] if is_all_away else in_zone[1].intersection(replicas(cluster))
+    for name in away:
+        cluster.kill(name)
+    cluster.load("t", ids(1000, 1005))
+
+    for name in {"coordinator-0", *in_zone[0]}:
+        cluster.kill(name)
+    put_back()
+    change_node(cluster, "coordinator-0", flags=["--trust-catalog"])
+    for name in [*away, "coordinator-0"]:
+        cluster.start(name)
+    assert eventually(lambda: listens(cluster) and count_or_none(cluster)) == 1005

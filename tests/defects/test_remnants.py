@@ -1,6 +1,7 @@
-"""Open bugs, mostly what is left of those that were fixed in part. Each has a line under the README's known issues."""
+"""Open bugs, mostly what is left of those that were fixed in part. Each has a line in docs/known-issues.md."""
 
 import contextlib
+import datetime
 import http.client
 import http.server
 import json
@@ -52,8 +53,9 @@ def test_rows_outlast_clocks_that_no_node_has_ever_seen_right_and_that_have_date
         (Path(node["data_dir"]) / "clock").unlink(missing_ok=True)
     give_clock(cluster, [], "+730d")
     cluster.load("t", f"{RECENT} UNION ALL {LONG_AGO}", "--time-column day")
+    cluster.sql(f"ALTER TABLE t SET (newest_day = '{datetime.date.today()}')")
     cluster.sql("INSERT INTO t SELECT 0, current_date")
-    expire(cluster, "t")
+    expire(cluster, "t", max_gap="7 days")
     assert count(cluster) == 101
 
 
@@ -554,7 +556,7 @@ def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
 def test_a_parameter_that_drivers_send_is_read(up):
     """test_instants.py has JDBC's `setTimestamp`."""
     cluster = up("--workers 1")
-    cluster.sql("CREATE TABLE t AS SELECT 1 AS n, TIMESTAMP '2026-01-01 10:00:00' AS at")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
     with postgres(cluster) as db:
         assert db.execute("SELECT COUNT(*) FROM t WHERE n = ANY(%s)", [[1, 2]]).fetchall() == [(1,)]
 
@@ -643,6 +645,7 @@ def test_a_parameter_may_stand_where_a_constant_does(up, value, parameter):
         assert db.execute(f"SELECT {value} FROM t", [parameter]).fetchall() == [(1,)]
 
 
+@pytest.mark.speed
 @pytest.mark.xfail(raises=StillOpen, strict=False)
 def test_a_shuffled_join_in_small_steps_costs_little_more_than_at_once(up):
     """It compares time on the processor, which varies."""

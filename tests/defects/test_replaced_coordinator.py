@@ -1,6 +1,7 @@
 """A coordinator that was given up for lost, and started again elsewhere on an empty catalog, is still there."""
 
 import contextlib
+import signal
 import subprocess
 from pathlib import Path
 
@@ -32,7 +33,7 @@ def count(cluster, url):
 
 @contextlib.contextmanager
 def replacement(cluster, *moved_flags, name="coordinator-0"):
-    """Yields the URL of a second coordinator, which is the only one that the workers join."""
+    """Yields the URL and the process of a second coordinator, which is the only one that the workers join."""
     own = [word for word in command_of(cluster, "coordinator-0") if not word.startswith(("--data-", "--catalog-dir"))]
     folders = [f"--data-dir={cluster.folder}/new", f"--catalog-dir={cluster.folder}/new/catalog"]
     commands = [with_moved(own, "--listen", "--clients") + folders + [f"--name={name}"]]
@@ -40,11 +41,13 @@ def replacement(cluster, *moved_flags, name="coordinator-0"):
         commands.append(with_moved(command_of(cluster, worker), "--join", *moved_flags))
         cluster.kill(worker)
     with contextlib.ExitStack() as afterwards:
+        processes = []
         for command in commands:
-            afterwards.callback(afterwards.enter_context(subprocess.Popen(command)).kill)
+            processes.append(afterwards.enter_context(subprocess.Popen(command)))
+            afterwards.callback(processes[-1].kill)
         url = elsewhere(cluster.urls[0])
         eventually(lambda: count(cluster, url) == 0)
-        yield url
+        yield url, processes[0]
 
 
 @pytest.fixture
@@ -56,7 +59,7 @@ def cluster(up):
 
 def test_FD11_a_coordinator_that_wakes_after_it_was_replaced_answers_no_more(cluster):
     cluster.pause("coordinator-0")
-    with replacement(cluster) as url:
+    with replacement(cluster) as (url, _):
         cluster.sql("CREATE TABLE u (k BIGINT)", url=url)
         cluster.resume("coordinator-0")
         # It may have been paused with an entry that no worker had yet.
@@ -70,7 +73,7 @@ def test_FD11_a_coordinator_that_wakes_after_it_was_replaced_answers_no_more(clu
 
 def test_FD11_nor_does_one_that_reaches_no_worker(cluster):
     cluster.pause("coordinator-0")
-    with replacement(cluster, "--listen") as url:
+    with replacement(cluster, "--listen") as (url, _):
         cluster.sql("INSERT INTO t VALUES (1)", url=url)
         cluster.resume("coordinator-0")
         for sql in ("SELECT COUNT(*) FROM t", "SELECT * FROM t", "SELECT SUM(k) FROM t WHERE k > 0"):
@@ -93,7 +96,7 @@ def test_FD11_a_count_that_waits_for_a_worker_ends_when_one_is_back(cluster):
 )
 def test_FD11_one_that_reaches_no_worker_lists_no_dropped_table(cluster):
     cluster.pause("coordinator-0")
-    with replacement(cluster, "--listen") as url:
+    with replacement(cluster, "--listen") as (url, _):
         cluster.sql("DROP TABLE t", url=url)
         cluster.resume("coordinator-0")
         if cluster.sql("SHOW TABLES"):
@@ -103,7 +106,7 @@ def test_FD11_one_that_reaches_no_worker_lists_no_dropped_table(cluster):
 @pytest.mark.parametrize("name", ["coordinator-new", "coordinator-0"])
 def test_RF05_the_old_one_does_not_stop_its_replacement_when_it_wakes_or_is_started_again(cluster, name):
     cluster.pause("coordinator-0")
-    with replacement(cluster, name=name) as url:
+    with replacement(cluster, name=name) as (url, _):
         cluster.sql("INSERT INTO t VALUES (1)", url=url)
         cluster.resume("coordinator-0")
         refusals = ["coordinator_replaced", "catalog_forked"]
@@ -114,6 +117,21 @@ def test_RF05_the_old_one_does_not_stop_its_replacement_when_it_wakes_or_is_star
         eventually(lambda: "\nerror: " in cluster.log("coordinator-0"), 20)
         cluster.sql("INSERT INTO t VALUES (1)", url=url)
         assert count(cluster, url) == 2
+
+
+def test_RF05_a_replacement_that_was_out_of_reach_when_the_old_one_started_gives_way(cluster):
+    cluster.pause("coordinator-0")
+    with replacement(cluster, name="coordinator-new") as (url, process):
+        cluster.sql("INSERT INTO t VALUES (1)", url=url)
+        cluster.kill("coordinator-0")
+        process.send_signal(signal.SIGSTOP)
+        cluster.start("coordinator-0")
+        eventually(lambda: count(cluster, cluster.urls[0]) == 1)
+        cluster.sql("INSERT INTO t VALUES (1)")
+        process.send_signal(signal.SIGCONT)
+        eventually(lambda: any(code in str(count(cluster, url)) for code in ["coordinator_replaced", "catalog_forked"]))
+        cluster.load("t", "SELECT 1::BIGINT AS k")
+        eventually(lambda: count(cluster, cluster.urls[0]) == 3)
 
 
 def test_SG06_an_empty_table_is_not_exported_on_no_workers_word(cluster):

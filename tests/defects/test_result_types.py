@@ -74,6 +74,16 @@ def test_ibis_reads_a_zoned_time_formats_one_and_creates_a_table(cluster):
     assert cluster.sql("SELECT COUNT(id) FROM made") == [[0]]
 
 
+def test_CH07_ibis_fetches_the_mean_of_a_decimal_as_arrow(cluster):
+    with closing(ballpark.ibis.connect(address(cluster)).con) as connection:
+        shops = ballpark.ibis.Backend.from_connection(connection).table("shops")
+        mean = shops.aggregate(kg=shops.kg.cast("decimal(9, 2)").mean())
+        assert [float(it) for it in mean.to_pyarrow()["kg"].to_pylist()] == [3.5]
+        assert float(shops.kg.cast("decimal(9, 2)").mean().to_pyarrow().as_py()) == 3.5
+        each = shops.group_by("opens").aggregate(kg=shops.kg.cast("decimal(9, 2)").mean())
+        assert each.order_by(each.kg.desc()).to_pyarrow()["kg"].to_pylist() == [4, 3]
+
+
 def test_sqlalchemy_passes_a_format_and_a_unit(cluster):
     engine = sqlalchemy.create_engine(
         address(cluster).replace("postgres", "postgresql+psycopg"), poolclass=sqlalchemy.NullPool

@@ -1,6 +1,8 @@
 """A retention follows its table's ordinary progress unasked, and neither a stray row nor an undone load costs any rows."""
 
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -221,3 +223,23 @@ def test_RD09_ancient_rows_are_no_precedent_for_a_jump(cluster):
     cluster.sql("INSERT INTO ancient VALUES (700, '2021-12-01'), (-1, '1970-01-01'), (-1, '2000-01-01')")
     eventually(lambda: -1 not in ids(cluster, "ancient"))
     assert ids(cluster, "ancient") == [*range(30), 700]
+
+
+def test_RH02_a_retention_runs_beside_steady_loads_with_rows_before_and_after_today(up):
+    cluster, stop = up("--workers 2"), threading.Event()
+    rows = "SELECT i AS id, current_date - 3 - (i % 100)::INT AS day, md5(i::VARCHAR) AS note FROM range(1000000) t(i)"
+    cluster.load("t", rows, "--time-column day")
+
+    def feed():
+        while not stop.wait(0.05):
+            cluster.sql("INSERT INTO t VALUES (0, current_date - 3, 'late'), (0, current_date + 3, 'booked')")
+
+    with ThreadPoolExecutor() as pool:
+        feeds = [pool.submit(feed) for _ in range(3)]
+        try:
+            cluster.sql("ALTER TABLE t SET (retention = '30 days')")
+            eventually(lambda: cluster.sql("SELECT COUNT(*) FROM t WHERE day < current_date - 40") == [[0]], 180)
+        finally:
+            stop.set()
+    for each in feeds:
+        each.result()

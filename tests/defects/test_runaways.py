@@ -412,11 +412,28 @@ def test_a_correction_ends_at_its_timeout_and_changes_nothing(start):
     assert not busy_nodes(cluster)
     workers = ["worker-0", "worker-1"]
     list(map(cluster.pause, workers))
-    outcome = Query(cluster, "ALTER TABLE t DROP COLUMN s").outcome(10)
+    outcome = Query(cluster, "UPDATE t SET s = NULL").outcome(10)
     list(map(cluster.resume, workers))
     assert outcome == "timeout"
     cluster.sql("ALTER USER ALL SET statement_timeout = off")
     cluster.check("SELECT COUNT(s), SUM(a) FROM t")
+
+
+def test_a_dropped_column_that_no_worker_has_confirmed_is_neither_acknowledged_nor_called_a_timeout(start):
+    """It is a single entry in the catalog, so it has begun to commit at once, and `timeout` would promise that nothing changed."""
+    cluster = start("--workers 2 --partitions 4")
+    cluster.load("t", ROWS.format(500_000), "--shard-key id")
+    cluster.sql("ALTER USER ALL SET statement_timeout = '1s'")
+    workers = ["worker-0", "worker-1"]
+    list(map(cluster.pause, workers))
+    outcome = Query(cluster, "ALTER TABLE t DROP COLUMN s").outcome(30)
+    list(map(cluster.resume, workers))
+    assert outcome == "outcome_unknown"
+    cluster.sql("ALTER USER ALL SET statement_timeout = off")
+    if len(cluster.sql("SELECT * FROM t LIMIT 1")[0]) == 4:
+        cluster.duckdb.execute("ALTER TABLE t DROP COLUMN s")
+    cluster.check("SELECT * FROM t WHERE h < 100")
+    cluster.check("SELECT COUNT(*), SUM(a), SUM(h), SUM(x) FROM t")
 
 
 def test_the_part_around_a_subquerys_bounds_is_listed_and_can_be_cancelled_by_its_id(start):
@@ -510,3 +527,15 @@ def test_no_thread_of_a_sandbox_ends_while_it_is_being_detached(up, tmp_path):
     for _ in range(5):
         cluster.check("SELECT i FROM t ORDER BY 1 LIMIT 3")
     assert not [name for name in cluster.nodes if "being detached" in cluster.log(name)]
+
+
+def test_lists_of_texts_are_sorted_across_workers_and_pass_over_nulls(start):
+    cluster = start("--workers 2")
+    texts = "CASE WHEN i % 7 > 0 AND i % 50 > 0 THEN repeat(md5((i % 40)::TEXT), (i % 3)::INT) END"
+    cluster.load("t", f"SELECT i AS id, i % 50 AS g, NULLIF(i % 9, 4) / 2 AS x, {texts} AS s FROM range(5000) r(i)", "--shard-key id")
+    lists = ["s, ',' ORDER BY x DESC NULLS FIRST, id", "s, '' ORDER BY x, id DESC", "DISTINCT s, '; ' ORDER BY s DESC"]
+    for call in [*(f"string_agg({it})" for it in lists), "length(string_agg(DISTINCT s, ','))"]:
+        for rest in ["", "GROUP BY g", "WHERE id < 0", "GROUP BY ROLLUP (g % 2)"]:
+            cluster.check(f"SELECT {call}, COUNT(*) FROM t {rest}")
+    with pytest.raises(AssertionError, match="DISTINCT"):
+        cluster.sql("SELECT string_agg(DISTINCT s, ',' ORDER BY id) FROM t")

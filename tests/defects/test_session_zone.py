@@ -222,3 +222,60 @@ def test_now_stands_still_in_any_transaction(cluster):
                 began
             ] * 3
         assert db.execute("SELECT now()").fetchall() > began
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_buckets_series_and_joins_by_time_keep_their_zone(cluster, zone):
+    def series(ends, step, name="generate_series"):
+        return f"SELECT x::TEXT, x::DATE FROM {name}({ends}, INTERVAL '{step}') s(x)"
+
+    instants = "TIMESTAMPTZ '2026-03-07', TIMESTAMPTZ '2026-03-11'"
+    queries = [
+        *(f"SELECT id, time_bucket(INTERVAL '{it}', t)::TEXT FROM e" for it in ["2 hours", "1 day", "1 month"]),
+        "SELECT id, time_bucket(INTERVAL '5 hours', t, TIMESTAMPTZ '2026-01-01 01:00')::TEXT FROM e",
+        "SELECT id, time_bucket(INTERVAL '1 day', wall)::TEXT FROM e",
+        *(series(instants, step) for step in ["1 day", "24 hours", "1 day 1 hour"]),
+        series(instants, "1 day", "range"),
+        series("TIMESTAMPTZ '2026-01-31', TIMESTAMPTZ '2026-12-31'", "1 month"),
+        series("TIMESTAMP '2026-03-07', TIMESTAMPTZ '2026-03-11'", "1 day"),
+        series("TIMESTAMP '2026-03-07', TIMESTAMP '2026-03-11'", "1 day"),
+        f"""SELECT x::TEXT, COUNT(id) FROM generate_series({instants}, INTERVAL 1 DAY) s(x)
+            LEFT JOIN e ON date_trunc('day', t) = x GROUP BY x""",
+        "SELECT DISTINCT ON (t::DATE) t::TEXT, id FROM e ORDER BY t::DATE, t DESC, id",
+        "SELECT t::TEXT FROM (SELECT DISTINCT ON (d) d, t FROM e ORDER BY d, id) u",
+        "SELECT d, arg_max(t, id)::TEXT FROM e GROUP BY d",
+        "SELECT a.id, b.t::TEXT FROM e a ASOF JOIN e b ON a.wall >= b.t WHERE hour(a.wall) > 3",
+        "SELECT a.id, b.d FROM e a ASOF LEFT JOIN (SELECT DISTINCT d FROM e) b ON a.t >= b.d",
+    ]
+    with connect(cluster, zone) as db:
+        assert differences(cluster, db, queries) == {}
+
+
+def test_a_copy_stores_by_that_zone(cluster):
+    noon = datetime.datetime(2026, 7, 1, 16, tzinfo=datetime.UTC)
+    with connect(cluster, "America/New_York") as db:
+        db.execute("CREATE TABLE sent (t TIMESTAMPTZ, wall TIMESTAMP, hour TIME)")
+        with db.cursor().copy("COPY sent FROM STDIN") as sink:
+            sink.write("2026-07-01 12:00\t2026-07-01 12:00\t12:00\n2026-07-01 18:00+02\t2026-07-01 12:00\t12:00\n")
+        row = (noon, datetime.datetime(2026, 7, 1, 12), datetime.time(12))
+        with db.cursor().copy("COPY sent FROM STDIN (FORMAT binary)") as sink:
+            sink.set_types(["timestamptz", "timestamp", "time"])
+            sink.write_row(row)
+        assert db.execute("SELECT * FROM sent").fetchall() == [(*row[:2], "12:00:00")] * 3
+
+
+def test_a_merge_and_an_upsert_store_by_that_zone(cluster):
+    with connect(cluster, "America/New_York") as db:
+        for statement in [
+            "CREATE TABLE keyed (id BIGINT PRIMARY KEY, t TIMESTAMPTZ, wall TIMESTAMP)",
+            "INSERT INTO keyed SELECT id, wall, t FROM e WHERE id < 100",
+            """MERGE INTO keyed USING (SELECT * FROM e WHERE id BETWEEN 50 AND 150) e ON keyed.id = e.id
+               WHEN MATCHED AND hour(e.t) > 9 THEN UPDATE SET t = e.d, wall = e.t
+               WHEN NOT MATCHED THEN INSERT VALUES (e.id, e.wall, e.t)""",
+            """INSERT INTO keyed SELECT id, d, t FROM e WHERE id BETWEEN 130 AND 200
+               ON CONFLICT (id) DO UPDATE SET t = excluded.wall, wall = excluded.t""",
+            "UPDATE keyed SET t = e.wall, wall = e.t FROM e WHERE e.id = keyed.id + 7 AND e.id < 30",
+        ]:
+            db.execute(statement)
+            cluster.duckdb.execute(statement)
+            assert differences(cluster, db, ["SELECT id, t::TEXT, wall FROM keyed"]) == {}, statement

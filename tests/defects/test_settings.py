@@ -129,7 +129,6 @@ def test_N03_each_other_spelling_is_refused_too(cluster, db, monkeypatch):
         "SET ROLE reader",
         "SET LOCAL ROLE reader",
         "SET SESSION AUTHORIZATION reader",
-        "SET SCHEMA 'staging'",
         "SET NAMES 'LATIN1'",
         "SET TRANSACTION SNAPSHOT '1-1'",
         "SELECT set_config('default_transaction_read_only', 'on', false) FROM events",

@@ -220,7 +220,7 @@ def test_OF06_a_revoke_ends_the_export_of_a_table(up):
     assert eventually(lambda: answer(cluster, asked)) == [["forbidden"]]
 
 
-@pytest.mark.parametrize("how", ["shut_out", "revoked"])
+@pytest.mark.parametrize("how", ["shut_out", "revoked", "nologin"])
 def test_OF07_a_user_who_has_lost_their_rights_commits_nothing(up, how):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t (id BIGINT)")
@@ -232,6 +232,8 @@ def test_OF07_a_user_who_has_lost_their_rights_commits_nothing(up, how):
         cluster.sql(f"ALTER USER bo SET max_queries = {0 if how == 'shut_out' else 9}")
         if how == "revoked":
             delete_line(cluster.dir / "credentials/tokens", "bo")
+        if how == "nologin":
+            cluster.sql("ALTER USER bo NOLOGIN")
         yield rows.serialize().to_pybytes() + b"\xff" * 4 + bytes(4)
 
     with closing(psycopg.connect(cluster.urls[0].replace("http://", f"postgres://any:{token}@"))) as db:

@@ -1146,3 +1146,23 @@ def test_a_name_with_capitals_escapes_neither_a_revoke_nor_a_limit_that_was_writ
     eventually(lambda: ask(cluster, "SELECT 1", token) == [[1]])
     cluster.sql("ALTER USER Ada SET max_queries = 0")
     assert "too_many_queries" in ask(cluster, "SELECT 1", token)
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W34: a view must read the rows that it hides")
+def test_W34_a_views_time_does_not_tell_how_much_it_hides(up):
+    cluster = up(ONE)
+
+    def least_seconds(hidden):
+        cluster.load(f"closed{hidden}", f"SELECT i AS id FROM range({hidden + 1}) r(i)")
+        cluster.sql(f"REVOKE SELECT ON closed{hidden} FROM PUBLIC")
+        cluster.sql(f"CREATE VIEW open{hidden} AS SELECT id FROM closed{hidden} WHERE regexp_replace(id::TEXT, '[1-9]', 'x', 'g') = '0'")
+        times = []
+        for _ in range(5):
+            began = time.monotonic()
+            assert cluster.sql(f"SELECT id FROM open{hidden}", token=cluster.tokens["reader"]) == [[0]]
+            times.append(time.monotonic() - began)
+        return min(times)
+
+    if (few := least_seconds(1)) * 2 < (many := least_seconds(5_000_000)):
+        pytest.fail(f"the same row took {few:.3f} s and {many:.3f} s")

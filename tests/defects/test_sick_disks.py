@@ -24,8 +24,8 @@ def faulty(up, tmp_path):
         for file in faults.iterdir():
             file.unlink()
 
-    def start(flags):
-        cluster = up(flags, LD_PRELOAD=str(library), FAULTS=str(faults))
+    def start(flags, **variables):
+        cluster = up(flags, LD_PRELOAD=str(library), FAULTS=str(faults), **variables)
         cluster.harm = lambda node, fault: (faults / f"{node}.{fault}").touch()
         cluster.mend = mend
         return cluster
@@ -192,6 +192,17 @@ def test_a_projection_is_built_beside_a_worker_whose_disk_hangs(faulty):
     cluster.load("d", "SELECT range AS kind, range::VARCHAR AS name FROM range(100)")
     cluster.harm(bystander(cluster), "frozen")
     cluster.sql("CREATE PROJECTION p AS SELECT t.id, d.name FROM t LEFT JOIN d ON d.kind = t.kind")
+    eventually(lambda: cluster.sql("SHOW PROJECTIONS")[0][1] == "current", 120)
+
+
+def test_a_projection_seeks_its_partners_past_a_worker_whose_reads_hang(faulty):
+    cluster = faulty("--workers 4 --layout fixed")
+    cluster.load("t", ids(0, 600_000), "--shard-key id")
+    cluster.load("d", "SELECT range AS id, range % 7 AS m FROM range(600000)", "--shard-key id")
+    cluster.kill("worker-0")
+    cluster.harm("worker-0", "stalled")
+    cluster.start("worker-0")
+    cluster.sql("CREATE PROJECTION p AS SELECT t.kind, d.m FROM t LEFT JOIN d ON d.id = t.id")
     eventually(lambda: cluster.sql("SHOW PROJECTIONS")[0][1] == "current", 120)
 
 

@@ -24,10 +24,10 @@ SALES = """
     FROM range(400000) t(i)"""
 
 
-def rows_or_refusal(cluster, sql):
+def rows_or_refusal(cluster, sql, **options):
     """The exact rows, or None if the statement is refused for a reason that is the user's to mend."""
     try:
-        update = cluster.last(sql)
+        update = cluster.last(sql, **options)
     except Refused as refusal:
         assert any(f'"{code}"' in refusal.body for code in REFUSALS), refusal.body
         return None
@@ -151,8 +151,9 @@ def test_Q08_a_distinct_count_of_texts_keeps_a_worker_within_its_memory(up):
     visits = "SELECT i // 2 AS visitor, i % 4 AS code, chr(97 + (i % 4)::INTEGER) AS page, DATE '2026-01-01' AS day FROM range(60000) t(i)"
     cluster.load("visits", visits)
     sql = "SELECT visitor, COUNT(DISTINCT {}), COUNT(*), MAX(day) FROM visits GROUP BY 1 ORDER BY 1 LIMIT 3"
-    cluster.check(sql.format("code"))
-    cluster.check(sql.format("page"))
+    for without in (["estimates"], []):
+        cluster.check(sql.format("code"), without=without)
+        cluster.check(sql.format("page"), without=without)
     time.sleep(6)
     for name, node in cluster.nodes.items():
         peak = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10
@@ -222,3 +223,12 @@ def test_Q26_a_step_that_is_written_twice_is_taken_twice(up, rows):
     steps = "SELECT kind, price * {} AS price FROM (SELECT kind, price * 2 AS price FROM ({}))"
     cluster.check(steps.format(3, rows), without=["estimates"])
     cluster.check(steps.format(2, rows), without=["estimates"])
+
+
+def test_a_subquery_means_the_nearest_table_of_a_name_with_a_schema_or_without(up):
+    cluster = with_orders(up)
+    for outer, inner in [("orders", "public.orders"), ("public.orders", "orders")]:
+        assert cluster.sql(f"SELECT COUNT(*) FROM {outer} WHERE EXISTS (SELECT 1 FROM {inner} WHERE orders.id = 3)") == [[600]]
+        assert cluster.sql(f"SELECT COUNT(*) FROM {outer} WHERE EXISTS (SELECT 1 FROM {inner} i WHERE i.kind = orders.id)") == [[5]]
+    with pytest.raises(Refused, match="there is no column o.missing"):
+        cluster.sql("SELECT 1 FROM orders o WHERE EXISTS (SELECT 1 FROM orders i WHERE i.id = o.missing)")

@@ -16,8 +16,8 @@ from test_types import check_both_paths
 ROWS = {"ORDERS": ORDERS, "SALES": SALES}
 
 
-def check_refused(cluster, sql):
-    assert rows_or_refusal(cluster, sql) is None
+def check_refused(cluster, sql, **options):
+    assert rows_or_refusal(cluster, sql, **options) is None
 
 
 ACTIONS = {
@@ -27,6 +27,7 @@ ACTIONS = {
     "same with and without estimates": check_both_paths,
     "same or refused": check_unless_refused,
     "refused": check_refused,
+    "refused without estimates": lambda cluster, sql: check_refused(cluster, sql, without=["estimates"]),
 }
 
 

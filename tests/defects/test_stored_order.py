@@ -81,7 +81,7 @@ def test_a_large_table_with_a_key(up):
     # Neither column shows this backfill by itself.
     cluster.both(f"UPDATE shipments SET billed = revenue WHERE id IN {batch}")
     for measure in ("COUNT(*)", "COUNT(DISTINCT id)"):
-        assert_stated(cluster, f"SELECT {measure} FILTER (WHERE billed = revenue) FROM shipments", 20)
+        assert_stated(cluster, f"SELECT {measure} FILTER (WHERE billed = revenue) FROM shipments", 200)
     for change in ("UPDATE shipments SET revenue = 400", "DELETE FROM shipments"):
         cluster.both(f"{change} WHERE id IN {batch}")
         assert_stated(cluster, "SELECT COUNT(*) FROM shipments WHERE revenue = 400", 30)

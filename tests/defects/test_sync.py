@@ -400,3 +400,28 @@ def test_a_file_of_sparks_streaming_sink_counts_once_it_is_committed(up, tmp_pat
         write(folder / "_spark_metadata" / log, "\n".join(["v1", *entries]))
         assert "not committed" in cluster.run("sync", "t", folder).stdout
         assert value(cluster, "SELECT SUM(kg) FROM t") == wanted
+
+
+def test_following_by_key_remembers_which_rows_a_filter_left_out(up, tmp_path):
+    cluster, source = up("--workers 1"), tmp_path / "source"
+
+    def synced(*flags):
+        said = cluster.run("sync", "t", source, "--primary-key", "id", "--follow-deletions", *flags).stdout
+        return "Followed" in said, [id for (id,) in cluster.sql("SELECT id FROM t ORDER BY id")]
+
+    deltalake.write_deltalake(source, pa.table({"id": [1, 2, 3, 4, 5, 6]}))
+    assert synced("--where", "id < 4") == (False, [1, 2, 3])
+    deltalake.DeltaTable(source).delete("id = 1")
+    assert synced("--where", "id < 4") == (True, [2, 3])
+    assert synced("--where", "id < 6") == (False, [2, 3, 4, 5])
+    deltalake.DeltaTable(source).delete("id = 2")
+    assert synced() == (False, [3, 4, 5, 6])
+
+
+def test_an_upsert_that_fails_adds_no_column(up):
+    cluster, flags = up("--workers 1"), ["load", "t", "-", "--format=csv", "--upsert", "--merge-schema"]
+    cluster.run(*flags, "--primary-key", "id", input="id,n\n1,1\n2,2\n")
+    assert cluster.run(*flags, input="id,n,note\n1,5,a\n,6,b\n", check=False).returncode == 1
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [[1, 1], [2, 2]]
+    cluster.run(*flags, input="id,n,note\n1,5,a\n3,6,b\n")
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [[1, 5, "a"], [2, 2, None], [3, 6, "b"]]

@@ -5,6 +5,7 @@ import subprocess
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from test_instants import AT_NOON, NOON_IN_TOKYO, in_tokyo
 
 PICKUPS = """
     SELECT i AS id, (i % 4)::INTEGER AS depot, TIMESTAMP '2026-10-01' + INTERVAL (15 * i) MINUTE AS picked_up,
@@ -107,6 +108,15 @@ def test_jdbc_outside_utc_reads_an_instant_as_that_instant(cluster, tmp_path):
     java = ["java", "-ea", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", program]
     url = cluster.urls[0].replace("http:", "jdbc:postgresql:") + "/any"
     assert subprocess.check_output([*java, url, cluster.token], text=True) == "2026-01-01T12:00:00Z"
+
+
+def test_a_column_can_be_declared_to_hold_instants(cluster):
+    cluster.sql("CREATE TABLE stops AS SELECT TIMESTAMP '2026-01-01 12:00:00' AS t")
+    assert in_tokyo(cluster, "SELECT t FROM stops") == [NOON_IN_TOKYO]
+    cluster.sql("ALTER TABLE stops ALTER COLUMN t TYPE TIMESTAMPTZ")
+    cluster.sql("INSERT INTO stops SELECT * FROM stops")
+    assert in_tokyo(cluster, "SELECT MIN(t) FROM stops", "SELECT MAX(t) FROM stops") == [AT_NOON] * 2
+    assert "only between" in refusal(cluster, "ALTER TABLE stops ALTER COLUMN t TYPE DATE")
 
 
 def test_U02_a_zone_may_come_from_a_column(cluster):

@@ -73,6 +73,7 @@ def test_a_long_sum_is_right_or_an_overflow_in_every_kind_of_step(up):
     ]:
         check_both_paths(cluster, form.format("y"))
         assert rows_or_refusal(cluster, form.format("x")) is None, form
+        assert rows_or_refusal(cluster, form.format("x"), without=["estimates"]) is None, form
 
 
 def test_numbers_are_duckdbs(up):

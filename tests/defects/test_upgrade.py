@@ -1,17 +1,21 @@
 """A cluster's folder and a backup that an earlier release wrote open whole.
 
-They are in format-13/ (from 255d56e), format-14/ (c173364), format-15/ (a220714) and format-16/ (6d0ddfd), by the
-catalog's format, with no keys or tokens. All have segments 12 and backup 9. To write one again, run this file with
-its number, and with BALLPARK_BINARY set to that release.
+They are in format-13/ (from 255d56e), format-14/ (c173364), format-15/ (a220714), format-16/ (6d0ddfd) and
+format-17/ (6cc3c335), by the catalog's format, with no keys or tokens. All have segments 12 and backup 9. To write one
+again, run this file with its number, with PYTHONPATH=python, and with BALLPARK_BINARY set to that release.
 """
 
 import shutil
 import sys
 import tempfile
+from datetime import date, timedelta
 from pathlib import Path
 
 import pytest
 from harness import Cluster, Refused, eventually
+from test_catalog import change_node
+from test_retention import ids, jump
+from test_transactions import postgres
 
 FLAGS = "--workers 1 --partitions 1 --layout fixed"
 FOLDERS = ("catalog", "data")
@@ -24,6 +28,7 @@ STATEMENTS = [
     "GRANT SELECT ON payroll TO loader",
     "CREATE VIEW staff AS SELECT * EXCLUDE (pay) FROM payroll",
 ]
+ORDERS = {"first": "id,n\n1,10\n", "wider": "id,n,note\n3,30,new\n", "last": "id,n,note\n2,20,\n"}
 # This form is refused in a new statement, and not in a stored view.
 ROUNDED = "CREATE VIEW rounded AS SELECT CAST(ROUND(CAST(pay AS DECIMAL), 2) AS DOUBLE) AS pay FROM payroll"
 ROUNDED_TODAY = ROUNDED.replace("DECIMAL", "DECIMAL(18, 3)")
@@ -31,6 +36,22 @@ ROUNDED_TODAY = ROUNDED.replace("DECIMAL", "DECIMAL(18, 3)")
 
 def load(cluster, load_id):
     cluster.run("load", "payroll", "-", "--format=csv", "--type=pay=DOUBLE", "--load-id", load_id, input=LOADS[load_id])
+
+
+def load_orders(cluster, load_id):
+    flags = ["--format=csv", "--merge-schema", "--load-id", load_id]
+    return cluster.run("load", "orders", "-", *flags, input=ORDERS[load_id]).stdout
+
+
+def load_days(cluster, table, days, *flags):
+    """They come through a pipe, so that a fixture names no file."""
+    rows = "".join(f"{day},{date(2020, 1, 1) + timedelta(day)}\n" for day in days)
+    cluster.run("load", table, "-", "--format=csv", *flags, input=f"id,day\n{rows}")
+
+
+def with_retention(cluster, table):
+    load_days(cluster, table, range(30), "--time-column=day")
+    cluster.sql(f"ALTER TABLE {table} SET (retention = '29 days')")
 
 
 def has_projection(cluster):
@@ -41,6 +62,34 @@ def fixture_of(number):
     return Path(__file__).with_name(f"format-{number}")
 
 
+def hold_a_jump(cluster):
+    with_retention(cluster, "held")
+    load_days(cluster, "held", range(700, 702))
+    eventually(lambda: jump(cluster, "held"))
+
+
+def write_entries_of_several_parts(cluster):
+    """Others follow each of them, so the tables show whether the log was read past it."""
+    with_retention(cluster, "days")
+    load_days(cluster, "days", range(30, 400), "--load-id=year")
+    eventually(lambda: ids(cluster, "days") == [*range(370, 400)])
+    cluster.run("undo", "days", "year")
+    load_days(cluster, "days", range(30, 32), "--load-id=late")
+    eventually(lambda: ids(cluster, "days") == [*range(2, 32)])
+    cluster.sql("DELETE FROM days WHERE id IN (1, 10)")
+
+    for load_id in ORDERS:
+        load_orders(cluster, load_id)
+    with postgres(cluster) as db:
+        db.execute("BEGIN; CREATE TABLE lines AS SELECT 0 AS spare, 1 AS id UNION ALL SELECT 0, 2")
+        db.execute("DELETE FROM lines WHERE id = 2")
+        db.execute("CREATE VIEW ordered AS SELECT id, n FROM lines JOIN orders USING (id); COMMIT")
+        with db.pipeline():
+            db.execute("INSERT INTO orders (id, n) VALUES (4, 40)")
+            db.execute("UPDATE orders SET n = n + 1 WHERE id IN (1, 4)")
+    cluster.sql("ALTER TABLE lines DROP COLUMN spare")
+
+
 def write_fixture(scratch, fixture):
     cluster = Cluster(scratch, f"{FLAGS} --coordinator-flag=--history-seconds=2")
     for load_id in LOADS:
@@ -48,18 +97,26 @@ def write_fixture(scratch, fixture):
     for statement in STATEMENTS:
         cluster.sql(statement)
     eventually(lambda: has_projection(cluster))
+    if fixture >= fixture_of(17):
+        hold_a_jump(cluster)
     # All that goes into a checkpoint, and the rest into entries after it.
     version = cluster.last("SELECT COUNT(*) FROM payroll")["snapshot"]
     eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
+    if fixture >= fixture_of(17):
+        # From here on the history is kept, so that the loads can still be undone after the upgrade.
+        cluster.manage("down")
+        flags = [flag for flag in cluster.nodes["coordinator-0"]["flags"] if "history-seconds" not in flag]
+        change_node(cluster, "coordinator-0", flags=flags)
+        cluster.manage("up")
+        write_entries_of_several_parts(cluster)
     cluster.sql(ROUNDED_TODAY if fixture >= fixture_of(15) else ROUNDED)
     cluster.sql("CREATE VIEW total AS SELECT SUM(pay) FROM payroll", token=cluster.tokens["loader"])
     shutil.rmtree(fixture, ignore_errors=True)
     cluster.run("backup", fixture / "backup")
     cluster.down()
     for folder in FOLDERS:
-        shutil.copytree(
-            cluster.dir / folder, fixture / folder, ignore=shutil.ignore_patterns("*spare", "history", "clock")
-        )
+        passing = shutil.ignore_patterns("*spare", "*.inodes", "history*", "clock", "tokens-seen")
+        shutil.copytree(cluster.dir / folder, fixture / folder, ignore=passing)
 
 
 def upgrade(cluster, fixture):
@@ -90,7 +147,7 @@ def assert_whole(cluster, known_loads):
 
 
 @pytest.mark.parametrize("bring_in", [upgrade, restore])
-@pytest.mark.parametrize("number", [13, 14, 15, 16])
+@pytest.mark.parametrize("number", [13, 14, 15, 16, 17])
 def test_what_an_earlier_release_wrote_opens_whole_and_can_be_added_to(up, bring_in, number):
     fixture = fixture_of(number)
     records = list(fixture.glob("catalog/*/*"))
@@ -113,6 +170,69 @@ def test_what_an_earlier_release_wrote_opens_whole_and_can_be_added_to(up, bring
         cluster.kill(name)
     cluster.manage("up")
     assert_whole(cluster, known_loads)
+
+
+def assert_entries_of_several_parts(cluster):
+    assert cluster.sql("SELECT * FROM orders ORDER BY id") == [
+        [1, 11, None],
+        [2, 20, None],
+        [3, 30, "new"],
+        [4, 41, None],
+    ]
+    assert cluster.sql("SELECT * FROM lines") == [[1]]
+    assert cluster.sql("SELECT * FROM ordered") == [[1, 11]]
+    assert ids(cluster, "days") == [*range(2, 10), *range(11, 32)]
+    assert eventually(lambda: jump(cluster, "held")) == {"from": "2020-01-30", "to": "2021-12-02"}
+    assert ids(cluster, "held") == [*range(30), 700, 701]
+
+
+@pytest.mark.parametrize("bring_in", [upgrade, restore])
+def test_transactions_retentions_and_undos_of_an_earlier_release_open_whole(up, bring_in):
+    cluster = up(FLAGS)
+    bring_in(cluster, fixture_of(17))
+    assert_entries_of_several_parts(cluster)
+    for load_id in ORDERS:
+        assert "nothing was added twice" in load_orders(cluster, load_id)
+    # The undone year has left no mark on the day that the retention counts from.
+    load_days(cluster, "days", range(32, 33))
+    eventually(lambda: ids(cluster, "days") == [*range(3, 10), *range(11, 33)])
+
+
+def test_a_load_from_before_an_upgrade_can_be_undone_after_it(up):
+    cluster = up(FLAGS)
+    upgrade(cluster, fixture_of(17))
+    cluster.sql("DELETE FROM days WHERE id = 20")
+    cluster.run("undo", "days", "late")
+    assert ids(cluster, "days") == [0, *range(2, 10), *range(11, 20), *range(21, 30)]
+    cluster.run("undo", "orders", "last")
+    assert cluster.sql("SELECT * FROM orders ORDER BY id") == [[1, 11, None], [3, 30, "new"], [4, 41, None]]
+    # That release added this load's column by rewriting the table. The column stays.
+    cluster.run("undo", "orders", "wider")
+    assert cluster.sql("SELECT * FROM orders ORDER BY id") == [[1, 11, None], [4, 41, None]]
+
+
+def test_rows_from_before_an_earlier_releases_added_column_come_back_and_last(up):
+    cluster = up(FLAGS)
+    upgrade(cluster, fixture_of(17))
+    cluster.run("undo", "orders", "wider")
+    cluster.manage("down")
+    cluster.manage("up")
+    assert cluster.sql("SELECT * FROM orders ORDER BY id") == [[1, 11, None], [2, 20, None], [4, 41, None]]
+    cluster.run("undo", "orders", "last")
+    load_orders(cluster, "wider")
+    assert cluster.sql("SELECT * FROM orders ORDER BY id") == [[1, 11, None], [3, 30, "new"], [4, 41, None]]
+
+
+def test_a_checkpoint_in_the_new_format_keeps_what_the_old_one_had(up):
+    cluster = up(f"{FLAGS} --coordinator-flag=--history-seconds=1")
+    upgrade(cluster, fixture_of(17))
+    cluster.sql("ALTER TABLE lines ADD PRIMARY KEY (id)")
+    version = cluster.last("SELECT COUNT(*) FROM payroll")["snapshot"]
+    eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
+    cluster.manage("down")
+    cluster.manage("up")
+    assert_whole(cluster, LOADS)
+    assert_entries_of_several_parts(cluster)
 
 
 if __name__ == "__main__":

@@ -78,3 +78,13 @@ def test_RD05_a_retention_runs_though_the_leaders_disk_is_frozen(faulty):  # noq
     cluster.harm("coordinator-0", "frozen_folders")
     cluster.sql("ALTER TABLE t SET (retention = '9 days')", url=cluster.urls[1])
     eventually(lambda: cluster.sql("SELECT COUNT(*) FROM t", url=cluster.urls[1]) == [[1000]], 90)
+
+
+def test_rows_on_a_disk_that_is_unreadable_for_a_while_are_not_given_up(faulty):  # noqa: F811
+    cluster = faulty("--workers 1 --partitions 1")
+    cluster.load("t", ids(0, 1000))
+    cluster.harm("worker-0", "unreadable")
+    eventually(lambda: upkeep(cluster).get("unreachable_segments"))
+    assert "worker-0 may still have those rows" in cluster.run("lost", "give-up", "t", check=False).stderr
+    cluster.mend()
+    cluster.check("SELECT SUM(kind) FROM t")

@@ -12,6 +12,11 @@ from test_liveness import Query, start  # noqa: F401
 pytestmark = pytest.mark.apart
 
 
+def path_of(total: str) -> list[str]:
+    """The totals with a MAX are those that try the exact-only path."""
+    return ["estimates"] if "MAX" in total else []
+
+
 @pytest.mark.parametrize("total", ["SUM(sqrt(a.id + b.id))", "SUM(sqrt(a.id + b.id)), MAX(b.name)"], ids=["estimated", "exact_only"])
 @pytest.mark.parametrize(
     "rest",
@@ -29,7 +34,7 @@ def test_H24_a_hot_key_is_not_listed_before_it_is_dropped_in_another_way(start, 
     cluster.load("a", "SELECT i AS id, if(i % 10 = 0, 0, i) AS k FROM range(1000000) r(i)", "--shard-key id")
     cluster.load("b", "SELECT i AS id, i % 200000 AS half, if(i % 2 = 0, 0, i) AS k, 'x' AS name FROM range(400000) r(i)", "--shard-key k")
     cluster.load("c", "SELECT i % 200000 * 2 + 1 AS odd, odd - 1 AS even, i % 3 AS z FROM range(800000) r(i)", "--shard-key z")
-    query = Query(cluster, f"SELECT {total} FROM a JOIN b ON a.k = b.k {rest}")
+    query = Query(cluster, f"SELECT {total} FROM a JOIN b ON a.k = b.k {rest}", without=path_of(total))
     assert query.outcome(8) == "exact"
     wanted = cluster.duckdb.execute(f"SELECT {total} FROM a JOIN (FROM b WHERE k > 0) b ON a.k = b.k {rest}").fetchall()
     assert_same(query.lines[-1]["rows"], wanted)
@@ -43,7 +48,7 @@ def test_a_join_that_drops_rows_is_not_moved_to_where_it_pairs_a_hot_key(start):
     cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 83 AS v FROM range(100000) r(i)", "--shard-key id")
     for rest in ["LEFT JOIN c ON c.k = b.k WHERE c.id IS NULL", "WHERE EXISTS (SELECT 1 FROM c WHERE c.k = b.k AND c.v > b.v)"]:
         for total in ["SUM(a.v + b.v)", "SUM(a.v + b.v), MAX(name)"]:
-            query = Query(cluster, f"SELECT {total} FROM a JOIN b ON a.k = b.k {rest}")
+            query = Query(cluster, f"SELECT {total} FROM a JOIN b ON a.k = b.k {rest}", without=path_of(total))
             assert query.outcome(10) == "exact"
             wanted = cluster.duckdb.execute(f"SELECT {total} FROM a JOIN (FROM b WHERE k > 0) b ON a.k = b.k {rest}").fetchall()
             assert_same(query.lines[-1]["rows"], wanted)
@@ -56,7 +61,7 @@ def test_a_left_join_to_a_subquery_is_not_moved_to_where_it_pairs_a_hot_key(star
     cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, i % 89 AS v, 'x' AS name FROM range(400000) r(i)", "--shard-key k")
     cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(100000) r(i)", "--shard-key id")
     sql = f"SELECT SUM(a.v + b.v), MAX(name) FROM a JOIN {{}} ON a.k = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
-    query = Query(cluster, sql.format("b"))
+    query = Query(cluster, sql.format("b"), without=["estimates"])
     assert query.outcome(15) == "exact"
     assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
@@ -73,7 +78,7 @@ def test_a_left_join_is_not_moved_to_where_it_pairs_a_key_that_is_grouped_or_mad
     cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(100000) r(i)", "--shard-key id")
     for total in ["SUM(a.v + b.v)", "SUM(a.v + b.v), MAX(name)"]:
         sql = f"SELECT {total} FROM a JOIN {{}} ON a.k = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
-        query = Query(cluster, sql.format("b"))
+        query = Query(cluster, sql.format("b"), without=path_of(total))
         assert query.outcome(15) == "exact"
         assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
@@ -97,7 +102,7 @@ def test_a_hot_key_is_dropped_by_whichever_of_two_joins_does_not_pair_it(start, 
     cluster.load("c", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, nullif(k, 0) AS odd FROM range(200000) r(i)", "--shard-key id")
     for total in ["SUM(a.v + b.v)", "SUM(a.v + b.v), MAX(name)"]:
         sql = f"SELECT {total} FROM a JOIN {{}} ON a.{key} = b.k LEFT JOIN ({rows}) c ON c.k = b.k WHERE c.id IS NULL"
-        query = Query(cluster, sql.format("b"))
+        query = Query(cluster, sql.format("b"), without=path_of(total))
         assert query.outcome(15) == "exact"
         assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql.format("(FROM b WHERE k > 0) b")).fetchall())
 
@@ -187,7 +192,7 @@ def test_B02_a_query_waits_for_damaged_segments_until_a_sound_copy_is_back(up, r
     for file in cluster.dir.glob("data/worker-*/segments/*"):
         rot(file)
     cluster.start("worker-0")
-    query = Query(cluster, "SELECT MAX(s), SUM(k) FROM t")
+    query = Query(cluster, "SELECT MAX(s), SUM(k) FROM t", without=["estimates"])
     eventually(lambda: len(query.lines) > 8 and all(line["state"] == "waiting" for line in query.lines[-8:]), 30)
     cluster.kill("worker-0")
     shutil.copytree(sound, segments, dirs_exist_ok=True)
@@ -235,7 +240,7 @@ def test_B02_queries_that_wait_for_damaged_segments_hold_up_no_other_table(up):
     for file in files:
         rot(file)
     cluster.start("worker-0"), cluster.start("worker-1")
-    queries = [Query(cluster, "SELECT MAX(s), SUM(k) FROM t") for _ in range(8)]
+    queries = [Query(cluster, "SELECT MAX(s), SUM(k) FROM t", without=["estimates"]) for _ in range(8)]
     eventually(lambda: all(query.outcome(0) == "waiting" for query in queries), 90)
     for _ in range(3):
         time.sleep(2)

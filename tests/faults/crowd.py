@@ -22,6 +22,8 @@ class Crowd:
         """An analyst rests for up to `think` seconds after each query, and a loader for up to `rest`."""
         self._client, self._data, self._seed, self._think, self._rest = client, data, seed, think, rest
         self._loaders = [threading.Lock() for _ in range(LOADERS)]
+        # What an analyst may send as `max_step`.
+        self.steps = [0.1, 0.25, 1]
 
     def arrive(self) -> None:
         for batch in self._data.opening():
@@ -53,7 +55,7 @@ class Crowd:
 
     def _ask(self, dice: random.Random, shape: str, over: threading.Event) -> None:
         habit = dice.choice(["wait", "wait", "stop", "stop", "move", "cancel", "disconnect"])
-        options = {"seed": dice.getrandbits(48), "max_step": dice.choice([0.1, 0.25, 1])}
+        options = {"seed": dice.getrandbits(48), "max_step": dice.choice(self.steps)}
         if habit == "stop":
             options["until"] = dice.choice([0.01, 0.05])
         if shape == "ruler":

@@ -22,6 +22,17 @@ def run(scene: Scene, catalog: str) -> None:
     storm.finish(audits=0)
 
 
+def workers_return(scene: Scene) -> None:
+    """Here it is two workers that are cut off. One coordinator hears them again before the others, which must stay."""
+    storm = Storm(scene, workers="--workers 6 --copies 2")
+    for _ in range(6):
+        storm.sit_out("cut", scene.dice.sample([f"worker-{number}" for number in range(6)], 2), None)
+    storm.finish(audits=0)
+    for log in storm.cluster.folder.glob("logs/coordinator-*.log"):
+        if given_up := log.read_text(errors="replace").count("is cut off from workers"):
+            raise AssertionError(f"{log.stem} gave up {given_up} queries as cut off")
+
+
 def _cut_off(storm: Storm, kind: str, victim: str) -> None:
     order = [victim] + [name for name in storm.coordinators if name != victim]
     shapes = [shape for shape in storm.data.questions for _ in range(COPIES.get(shape, 1))]

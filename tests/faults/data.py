@@ -37,6 +37,7 @@ class Shape:
 
 MARGIN = "e.revenue - q.cost"
 BY_QUOTE = "events e JOIN quotes q ON e.quote = q.quote"
+BY_LANE = "events e JOIN lanes l ON e.lane = l.lane"
 SHAPES = {
     # One group for each load.
     "census": Shape("sample events", "e.batch", "e.revenue", "events e"),
@@ -44,7 +45,8 @@ SHAPES = {
     "regions": Shape("aligned ripple", "e.lane % 4", MARGIN, BY_QUOTE),
     # Never asked: it gives the variance that naive merging would see in `regions`.
     "squares": Shape("aligned ripple", "e.lane % 4", f"pow({MARGIN}, 2)", BY_QUOTE),
-    "cached": Shape("cached", "e.lane", "e.revenue - l.toll", "events e JOIN lanes l ON e.lane = l.lane"),
+    "cached": Shape("cached", "e.lane", "e.revenue - l.toll", BY_LANE, options={"without": ["joined_columns"]}),
+    "joined": Shape("joined columns", "e.lane", "e.revenue - l.toll", BY_LANE),
     "gathered": Shape("gathered", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route AND q.carrier = 3"),
     "shuffled": Shape("shuffled ripple", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route"),
     "exact_only": Shape(

@@ -20,9 +20,19 @@ QUESTIONS = {
     "outgrown_catalog": "census",
     "nested": "shares",
     "growth": "partitioned",
+    "zones": "census",
+    "merges": None,
+    "partners": None,
+    "by_value": None,
+    "versions": None,
+    "postings": None,
+    "postings_in_zones": None,
+    "seasons": None,
+    "sick_side_files": None,
 }
 # One query in so many is kept.
 THINNED = {"brief": 3, "rush": 3, "every_copy_slow": 1, "strangers": 1, "corrections": 1, "cancels": 1, "cancels_auto": 1}
+THINNED |= {"writers": 1}
 
 
 def thinned(events: list[record.Event], every: int) -> list[record.Event]:
@@ -40,12 +50,15 @@ def excerpt(events: list[record.Event], question: str | None) -> list[record.Eve
     ends = [(query, update["snapshot"]) for query, update in ends if update["state"] == "exact"]
     ends = dict(ends[:1] + ends[-1:])
     last_reading = max((it["reading"] for it in events if it["event"] == "ledger_read"), default=None)
+    last_looks = {it["event"]: it["look"] for it in events if "look" in it}.values()
 
     def is_kept(event: record.Event) -> bool:
         if event["event"] == "reference":
             return event["shape"] == question and event["snapshot"] in ends.values()
         if "reading" in event:
             return event["reading"] == last_reading
+        if "look" in event:
+            return event["look"] in last_looks
         return event["query"] in ends if "query" in event else event["event"] not in ("replayed", "explained")
 
     def trimmed(event: record.Event) -> record.Event:

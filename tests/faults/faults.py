@@ -170,6 +170,13 @@ class Faults:
         yield
 
     @contextmanager
+    def _destroy(self, nodes: list[str]):
+        """The machines are gone with their disks. In the end empty ones take their places."""
+        with self._kill(nodes):
+            self._empty(nodes)
+            yield
+
+    @contextmanager
     def _roll_back(self, nodes: list[str]):
         with self._kill(nodes):
             self._empty(nodes)

@@ -9,7 +9,7 @@ from storm import ETCD, REPAIR, Storm
 
 THINK = 1
 FIRST = 4
-ASKED = ["census", "aligned", "cached", "sought", "partitioned", "shuffled", "full_join"]
+ASKED = ["census", "aligned", "cached", "joined", "sought", "partitioned", "shuffled", "full_join"]
 FAULTS = [("kill", "worker"), ("pause", "coordinator"), ("cut", "worker"), ("wipe", "worker")]
 
 

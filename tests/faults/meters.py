@@ -55,7 +55,10 @@ MIX = {
         15,
         [Shape("aligned", "district", "kwh * price", f"{BILLED} WHERE fitted > {it}") for it in (1992, 1999, 2006)],
     ),
-    "losses": (10, [Shape("cached", "maker", "kwh - loss", f"{SUPPLIED} WHERE loss > {it}") for it in (0.1, 0.5, 0.9)]),
+    "losses": (
+        10,
+        [Shape("joined columns", "maker", "kwh - loss", f"{SUPPLIED} WHERE loss > {it}") for it in (0.1, 0.5, 0.9)],
+    ),
     "unmetered": (
         6,
         [

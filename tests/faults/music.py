@@ -81,6 +81,7 @@ class Question:
         return f"{self.every_group()} {self.pick}"
 
 
+IN_STEPS = {"without": ["joined_columns"]}
 GATHERED = {"without": ["cached_lookups", "shuffled_joins"]}
 SOUGHT = {"without": ["cached_lookups", "gathered_lookups", "shuffled_joins"]}
 SHUFFLED = {"without": ["cached_lookups", "gathered_lookups"]}
@@ -106,11 +107,17 @@ QUESTIONS = {
         "SUM(seconds)",
         "plays p WHERE NOT EXISTS (SELECT 1 FROM sessions s WHERE s.session = p.session AND fee > 0.6)",
     ),
-    "cached": Question("cached", "genre", "SUM(seconds * rate)", f"plays p JOIN {TRACK} WHERE rate > 0.3"),
+    "cached": Question("cached", "genre", "SUM(seconds * rate)", f"plays p JOIN {TRACK} WHERE rate > 0.3", IN_STEPS),
     # It differs from the last only in a literal.
-    "cached_again": Question("cached", "genre", "SUM(seconds * rate)", f"plays p JOIN {TRACK} WHERE rate > 0.8"),
-    "sought": Question("sought", "age // 10", "AVG(royalty - credit)", f"plays p JOIN {LISTENER}", SOUGHT),
-    "sought_left": Question("sought", "country", "SUM(credit)", f"plays p LEFT JOIN {LISTENER} AND age > 40", SOUGHT),
+    "cached_again": Question(
+        "cached", "genre", "SUM(seconds * rate)", f"plays p JOIN {TRACK} WHERE rate > 0.8", IN_STEPS
+    ),
+    # Later loads make its key repeat, and it is then planned again as a step.
+    "joined": Question("joined columns", "genre", "SUM(seconds * rate)", f"plays p JOIN {TRACK} WHERE rate > 0.3"),
+    "sought": Question("partitioned", "age // 10", "AVG(royalty - credit)", f"plays p JOIN {LISTENER}", SOUGHT),
+    "sought_left": Question(
+        "partitioned", "country", "SUM(credit)", f"plays p LEFT JOIN {LISTENER} AND age > 40", SOUGHT
+    ),
     "four_tables": Question(
         "aligned",
         "country",

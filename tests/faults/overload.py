@@ -8,6 +8,7 @@ import os
 import random
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -58,8 +59,11 @@ def run(scene: Scene, layout: str) -> None:
 
 
 class Flood:
-    def __init__(self, scene: Scene, client: Client, pool: ThreadPoolExecutor) -> None:
+    def __init__(
+        self, scene: Scene, client: Client, pool: ThreadPoolExecutor, pick: Callable[[random.Random], str] = any_question
+    ) -> None:
         self._record, self._client, self._pool, self._seed = scene.record, client, pool, scene.seed
+        self._pick = pick
         self._streams: list[Future] = []
 
     def measure(self, seconds: float) -> float:
@@ -104,7 +108,7 @@ class Flood:
 
     def _ask(self, dice: random.Random, coordinators: list[str], phase: str) -> threading.Event:
         """The event is set once the query is usable, or over."""
-        query = self._client.query(any_question(dice), coordinators, max_rows=20)
+        query = self._client.query(self._pick(dice), coordinators, max_rows=20)
         runs_on, answered = dice.random() < RUN_ON, threading.Event()
 
         def react(update: dict) -> str | None:

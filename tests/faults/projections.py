@@ -53,10 +53,10 @@ class Layout:
         self._record("projections_awaited", states=states, reads=reads, **outcome)
 
     def files(self) -> dict[Path, int]:
-        """Those of the workers, with their sizes, but for the mirrors of the catalog."""
+        """Those of the workers, with their sizes, but for their copies of the catalog's log and of the log of queries."""
         cluster = self._storm.cluster
         files = (it for worker in cluster.names("worker") for it in cluster.files(worker).items())
-        return {path: file.st_size for path, file in files if "catalog" not in path.parts}
+        return {path: file.st_size for path, file in files if "catalog" not in path.parts and path.parent.name != "history"}
 
     def files_made_by(self, step: Callable[[], None]) -> set[str]:
         """The cluster must have nothing else to do."""

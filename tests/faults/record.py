@@ -7,6 +7,7 @@ so "A was received before B was sent" in the record is true of the world.
 import gzip
 import json
 import os
+import queue
 import subprocess
 import threading
 import time
@@ -24,6 +25,10 @@ class Recorder:
             self._gzip = subprocess.Popen(
                 ["gzip", "-1"], stdin=subprocess.PIPE, stdout=file, text=True, bufsize=1 << 20
             )
+        # So would writing to it, since a flush waits for the compressor.
+        self._unwritten: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self._writer = threading.Thread(target=self._write, daemon=True)
+        self._writer.start()
         self._lock = threading.Lock()
         self._origin = time.monotonic()
         # For those who need to know what is written, as it is written.
@@ -31,12 +36,18 @@ class Recorder:
 
     def __call__(self, event: str, **fields) -> None:
         """Each event carries the load average, which tells a starved machine from a slow cluster."""
+        line = {"event": event, "load_average": round(os.getloadavg()[0]), **fields}
+        text = json.dumps(line, default=str)
+        # A thread that lost the interpreter in here would hold up all the others, so only the order is settled here.
         with self._lock:
             at = round(time.monotonic() - self._origin, 4)
-            line = {"at": at, "event": event, "load_average": round(os.getloadavg()[0]), **fields}
-            self._gzip.stdin.write(json.dumps(line, default=str) + "\n")
+            self._unwritten.put(f'{{"at": {at}, {text[1:]}\n')
             for listener in self.listeners:
-                listener(line)
+                listener({"at": at, **line})
+
+    def _write(self) -> None:
+        while (text := self._unwritten.get()) is not None:
+            self._gzip.stdin.write(text)
 
     @contextmanager
     def listening(self, listener: Callable[[Event], None]) -> Iterator[None]:
@@ -49,8 +60,9 @@ class Recorder:
                 self.listeners.remove(listener)
 
     def close(self) -> None:
-        with self._lock:
-            self._gzip.communicate()
+        self._unwritten.put(None)
+        self._writer.join()
+        self._gzip.communicate()
 
 
 def read(path: Path) -> list[Event]:

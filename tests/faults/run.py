@@ -19,26 +19,37 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import by_value
 import cancels
 import clocks
 import corrections
 import cut_off
+import dealt
 import drivers
 import growth
+import large_table
+import ledgers
 import long_loads
+import many_workers
+import merges
 import nested
 import old_catalog
 import overload
+import partners
 import pile_ups
+import postings
 import projections
 import record
 import rush
+import seasons
 import sick_disks
 import storm
 import stragglers
 import strangers
 import texts
+import versions
 import writers
+import zones
 from cluster import shell
 from faults import meanwhile
 from judge import judge
@@ -57,6 +68,8 @@ SCENARIOS = {
     "outages": storm.outages,
     "many_at_once": storm.many_at_once,
     "replacement": storm.replacement,
+    "zones": zones.whole_zones,
+    "several_workers": zones.several_workers,
     "pile_ups": pile_ups.survivable,
     "blackouts": pile_ups.blackouts,
     "repeats": pile_ups.repeats,
@@ -65,17 +78,29 @@ SCENARIOS = {
     "strangers": strangers.run,
     "cut_off": partial(cut_off.run, catalog="etcd"),
     "cut_off_embedded": partial(cut_off.run, catalog="embedded"),
+    "workers_return": cut_off.workers_return,
     "clocks": clocks.run,
     "corrections": corrections.run,
+    "writers": writers.run,
+    "merges": merges.run,
+    "postings": postings.run,
+    "postings_in_zones": postings.in_zones,
     "drivers": drivers.run,
-    "transactions": writers.transactions,
-    "retention": writers.retention,
+    "transactions": ledgers.transactions,
+    "retention": ledgers.retention,
+    "seasons": seasons.run,
     "sick_disks": sick_disks.run,
+    "sick_side_files": sick_disks.under_side_files,
     "long_loads": long_loads.run,
     "nested": nested.run,
     "growth": growth.run,
     "texts": texts.run,
+    "large_table": large_table.run,
     "projections": projections.run,
+    "dealt": dealt.run,
+    "partners": partners.run,
+    "by_value": by_value.run,
+    "versions": versions.run,
     "cancels": partial(cancels.run, layout="fixed"),
     "cancels_auto": partial(cancels.run, layout="auto"),
     "cancels_in_company": cancels.in_company,
@@ -83,12 +108,14 @@ SCENARIOS = {
     "after_cancels_fixed": partial(cancels.aftermath, layout="fixed"),
     "overload": partial(overload.run, layout="auto"),
     "overload_fixed": partial(overload.run, layout="fixed"),
+    "many_workers": partial(many_workers.run, restarts=False),
+    "many_workers_restart": partial(many_workers.run, restarts=True),
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]
-SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels", "cancels_auto"]
+SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "writers", "cancels", "cancels_auto"]
 # These use every core, or measure what their cores can do.
-ALONE = [name for name in SCENARIOS if "cancels" in name or "overload" in name]
+ALONE = [name for name in SCENARIOS if any(word in name for word in ("cancels", "overload", "many_workers"))]
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
 

@@ -24,19 +24,22 @@ from scene import Scene
 
 # Two workers share host-0. Short memories let files be swept and copies be moved within one run.
 HISTORY = 60
-FLAGS = f"--workers 6 --hosts 5 --coordinator-flag=--away-seconds=4 --coordinator-flag=--history-seconds={HISTORY}"
+WORKERS = "--workers 6 --hosts 5"
+MEMORIES = f"--coordinator-flag=--away-seconds=4 --coordinator-flag=--history-seconds={HISTORY}"
 ETCD = "--coordinators 3 --catalog etcd"
-ASKED = ["census", "aligned", "cached", "gathered", "shuffled", "exact_only", "ruler"]
+ASKED = ["census", "aligned", "cached", "joined", "gathered", "shuffled", "exact_only", "ruler"]
 # The most seconds that the cluster may take to work around a fault, and to repair.
 WORK_AROUND = 30
 REPAIR = 60
 
 
 class Storm:
-    def __init__(self, scene: Scene, data: Workload | None = None, think: float = 0.3, flags: str = ETCD) -> None:
+    def __init__(
+        self, scene: Scene, data: Workload | None = None, think: float = 0.3, flags: str = ETCD, workers: str = WORKERS
+    ) -> None:
         self.record, self.dice, self.hold = scene.record, scene.dice, scene.hold
         self.data = data or Data(scene.seed, ASKED)
-        self.cluster = scene.start(f"{FLAGS} {flags}")
+        self.cluster = scene.start(f"{workers} {MEMORIES} {flags}")
         for name in self.cluster.names():
             self.cluster.equip(name)
         self.client = Client(self.cluster, self.record, self.data.questions)

@@ -52,6 +52,8 @@ class Strangers:
         file.write_text("".join(line for line in lines if "former" not in line))
         nobodies = {"no": None, "an empty": "", "a truncated": admin[:-1], "a longer": admin + "0"}
         nobodies |= {"a revoked": self.tokens["former"], "the stored form of a": max(lines[0].split(), key=len)}
+        self.knock("making an admin's table", True, admin, "POST", "/v1/query", {"sql": "CREATE TABLE admins (k BIGINT)"})
+        self.call(self.tokens["loader"], "POST", "/v1/query", {"sql": "CREATE TABLE IF NOT EXISTS admins (k BIGINT)"})
         ranks = ["reader", "loader", "admin"]
         doors = [
             ("reader", "POST", "/v1/query", {"sql": self.sql}),
@@ -60,7 +62,8 @@ class Strangers:
             ("reader", "GET", "/v1/tables/events/schema", None),
             ("loader", "POST", "/v1/tables/others/load", Data(0, []).lanes().body),
             ("loader", "POST", "/v1/query", {"sql": "CREATE TABLE IF NOT EXISTS made (k BIGINT)"}),
-            ("admin", "POST", "/v1/query", {"sql": "DROP TABLE IF EXISTS made"}),
+            ("loader", "POST", "/v1/query", {"sql": "DROP TABLE IF EXISTS made"}),
+            ("admin", "POST", "/v1/query", {"sql": "DROP TABLE admins"}),
             ("admin", "GET", "/v1/backup", None),
         ]
         for least, method, path, body in doors:

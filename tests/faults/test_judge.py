@@ -18,6 +18,7 @@ from judge import RULES, judge
 from judge.analysts import ENOUGH_QUERIES, SEEN
 from judge.coverage import intervals_cover
 from judge.history import Fault, History, Load, Query, intervals
+from judge.many_workers import many_workers_stay_calm
 from judge.overload import overload_is_borne
 from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
 from meters import HEADLINE
@@ -520,6 +521,33 @@ def the_overload_was_none(history):
     flood(history, overload={"rate": 10, "served": 1})
 
 
+def fed_and_restarted(history: History, cold_until: float = 45, fed: float = 1, connections: int = 2000) -> None:
+    """Makes the record one of 128 workers that are restarted from 10 s to 20 s, and slow until `cold_until`."""
+    events = [{"at": 10, "event": "fault_begins", "fault": 0, "kind": "forget", "nodes": [], "consequence": None}]
+    events += [{"at": 20, "event": "fault_ends", "fault": 0}, {"at": 70, "event": "fed", "seconds": fed}]
+    for second in range(80):
+        asked = {"at": second, "event": "asked", "query": second, "by": "any", "shape": "any"}
+        answered = second + (8 if 9 <= second < cold_until else 0.3)
+        events += [asked, asked | {"event": "update", "update": {"state": "exact", "rows": []}, "at": answered}]
+    events += [{"at": 80, "event": "connections_counted", "connections": connections, "workers": 128}]
+    history.events[1:] = [history.events[0] | event for event in events]
+
+
+@caught_by("many_workers_stay_calm", "strangers")
+def a_restarted_cluster_stays_slow(history):
+    fed_and_restarted(history, cold_until=52)
+
+
+@caught_by("many_workers_stay_calm", "strangers")
+def the_feed_falls_behind(history):
+    fed_and_restarted(history, fed=6)
+
+
+@caught_by("many_workers_stay_calm", "strangers")
+def every_two_workers_are_connected(history):
+    fed_and_restarted(history, connections=128 * 127)
+
+
 @caught_by("a_line_each_second")
 def a_stream_falls_silent(history):
     until_exact(history)[4]["event"] = "silence"
@@ -722,6 +750,46 @@ def corrections_stall(history):
     append(history, "corrections_stalled", done={})
 
 
+def shared_rows(history: History) -> list[int]:
+    """Their count, and then each writer's least and greatest number of updates, in the reading after the last one."""
+    return history.all("accounts_read")[-1]["teams"]["shared"]
+
+
+@caught_by("updates_count_once", "writers")
+def one_writer_overwrites_the_update_of_another(history):
+    shared_rows(history)[1:3] = [shared_rows(history)[1] - 1] * 2
+
+
+@caught_by("updates_count_once", "writers")
+def a_statement_that_is_sent_again_counts_twice(history):
+    shared_rows(history)[1:3] = [shared_rows(history)[1] + 1] * 2
+
+
+@caught_by("updates_meet_every_row_once", "writers")
+def an_update_misses_a_row_that_another_has_just_moved(history):
+    shared_rows(history)[1] -= 1
+
+
+@caught_by("updates_meet_every_row_once", "writers")
+def two_updates_each_leave_a_copy_of_a_row(history):
+    shared_rows(history)[0] += 1
+
+
+@caught_by("updates_meet_every_row_once", "writers")
+def an_update_reports_too_few_rows(history):
+    history.all("increment_acknowledged")[0]["outcome"] = "updated 0 rows"
+
+
+@caught_by("no_writer_starves", "writers")
+def writers_stall(history):
+    append(history, "writers_stalled", done="")
+
+
+@caught_by("no_writer_starves", "writers")
+def a_writer_is_refused(history):
+    append(history, "increment_failed", team="shared", last={})
+
+
 @caught_by("projections_get_built")
 def a_build_stalls(history):
     append(history, "projections_awaited", states={"wide": "building: 40%"}, are_built=False, seconds=60, reads=0)
@@ -784,6 +852,254 @@ def a_lookup_misses_a_row_of_a_new_partition(history):
     updates(history, "partitioned", "exact")[-1]["rows"][0][1] -= 1
 
 
+@caught_by("in_two_zones", "zones")
+def a_load_is_on_three_hosts_of_one_zone(history):
+    zones = history.all("zoned")[0]["hosts"]
+    first_small_load(history).all("load_found")[0]["hosts"] = [host for host in zones if zones[host] == "zone-0"]
+
+
+@caught_by("whole_and_once", "zones")
+def a_row_is_lost_with_a_zone(history):
+    updates(history, "census", "exact")[-1]["rows"][0][1] -= 1
+
+
+def raced_lot(history: History) -> list[int]:
+    """Its number, rows and keys, and then each writer's least and greatest count, in the reading after the last change."""
+    return max(history.all("tallies_read")[-1]["lots"], key=lambda lot: (lot[3] > 0, lot[0]))
+
+
+def acknowledge_upsert(history: History, version: int, deletes: bool) -> None:
+    append(history, "upsert_sent", change=-version, lot=-1, version=version, deletes=deletes)
+    append(history, "change_acknowledged", change=-version)
+
+
+def read_feed(history: History, version: int) -> None:
+    append(history, "look_began", look=-1)
+    append(history, "feed_read", lots=[*history.all("feed_read")[-1]["lots"], [-1, 20, 20, version, version]])
+
+
+@caught_by("keys_stay_unique", "merges")
+def two_writers_both_insert_a_key(history: History) -> None:
+    raced_lot(history)[1] += 1
+
+
+@caught_by("keys_stay_unique", "merges")
+def a_merge_is_torn(history: History) -> None:
+    raced_lot(history)[4] += 1
+
+
+@caught_by("merges_count_once", "merges")
+def a_merge_is_overwritten(history: History) -> None:
+    raced_lot(history)[3:5] = [0, 0]
+
+
+@caught_by("merges_count_once", "merges")
+def a_merge_that_is_sent_again_counts_twice(history: History) -> None:
+    raced_lot(history)[3:5] = [raced_lot(history)[3] + 1] * 2
+
+
+@caught_by("the_highest_version_stays", "merges")
+def a_late_change_overwrites_a_newer_one(history: History) -> None:
+    acknowledge_upsert(history, 2, deletes=False)
+    acknowledge_upsert(history, 1, deletes=False)
+    read_feed(history, 1)
+
+
+@caught_by("the_highest_version_stays", "merges")
+def a_late_change_brings_back_a_deleted_key(history: History) -> None:
+    acknowledge_upsert(history, 2, deletes=True)
+    acknowledge_upsert(history, 1, deletes=False)
+    read_feed(history, 1)
+
+
+@caught_by("columns_change_at_once", "merges")
+def a_dropped_column_comes_back_with_its_old_values(history: History) -> None:
+    first = history.all("alter_sent")[0]
+    history.all("columns_read")[-1]["values"][first["column"]] = [first["default"]]
+
+
+@caught_by("columns_change_at_once", "merges")
+def a_row_that_was_being_merged_lacks_the_default(history: History) -> None:
+    last = [it for it in history.all("alter_sent") if it["default"]][-1]
+    history.all("columns_read")[-1]["values"][last["column"]] = [last["default"], None]
+
+
+@caught_by("statements_go_through", "merges")
+def a_merge_is_refused_for_another_writers_key(history: History) -> None:
+    append(history, "statement_failed", what="change 1", last={"error": {"code": "duplicate_key"}})
+
+
+@caught_by("only_a_drop_turns_a_statement_back", "merges")
+def merges_are_refused_for_an_added_column(history: History) -> None:
+    """More often than drops of unknown outcome could excuse."""
+    unknown = len(history.all("alter_sent")) - len(history.all("alter_acknowledged"))
+    append(history, "alter_sent", column="added", default=1)
+    for _ in range(unknown + 1):
+        append(history, "merge_tried", writer=0)
+        append(history, "merge_turned_back", writer=0, error={"code": "table_changed"})
+
+
+@caught_by("joins_follow_their_partners", "partners")
+def a_side_file_is_not_patched(history: History) -> None:
+    read = history.all("join_read")[-1]
+    read["rows"] = history.all("version_sent")[0]["answers"][read["question"]]
+
+
+@caught_by("estimates_follow_their_partners", "partners")
+def an_estimate_leaves_out_the_segments_that_are_not_laid_out(history: History) -> None:
+    read = history.all("join_read")[-1]
+    group, rows, _ = max(read["rows"], key=lambda row: int(row[1]))
+    read["estimates"].append([[group, {"low": 0.59 * int(rows), "high": 0.61 * int(rows)}]])
+
+
+@caught_by("changes_meet_side_files", "partners")
+def nothing_is_ever_laid_out(history: History) -> None:
+    for event in history.all("side_files_seen"):
+        event["state"] = "laid out: 0%"
+
+
+@caught_by("joins_follow_their_partners", "by_value")
+def an_order_keeps_the_rows_that_have_left_a_value(history: History) -> None:
+    read = history.all("join_read")[-1]
+    read["rows"] = history.all("version_sent")[0]["answers"][read["question"]]
+
+
+@caught_by("estimates_follow_their_partners", "by_value")
+def an_estimate_counts_rows_in_the_order_and_again_by_a_search(history: History) -> None:
+    read = history.all("join_read")[-1]
+    group, rows, _ = max(read["rows"], key=lambda row: int(row[1]))
+    read["estimates"].append([[group, {"low": 1.9 * int(rows), "high": 2.1 * int(rows)}]])
+
+
+@caught_by("changes_meet_orders", "by_value")
+def one_question_is_always_searched(history: History) -> None:
+    for event in history.all("found_by_value"):
+        event["rows"] *= event["question"] != "focused"
+
+
+@caught_by("changes_meet_orders", "by_value")
+def no_order_is_read_under_a_fault(history: History) -> None:
+    for event in history.all("found_by_value"):
+        event["rows"] *= not history.faults_during(event["at"], event["at"])
+
+
+def read_now(history: History, question: str, rows: list, after: str) -> None:
+    """Adds a reading just after the acknowledgment of the last statement but one that begins with this word."""
+    version = [it["version"] for it in history.all("version_sent") if it["sql"].startswith(after)][-2]
+    (done,) = (it for it in history.all("version_acknowledged") if it["version"] == version)
+    read = done | {"event": "join_read", "look": -1, "question": question, "rows": rows, "estimates": []}
+    at = history.events.index(done) + 1
+    history.events[at:at] = [done | {"event": "look_began", "look": -1}, read]
+
+
+@caught_by("joins_follow_their_partners", "versions")
+def a_restore_is_acknowledged_and_changes_nothing(history: History) -> None:
+    restore = [it for it in history.all("version_sent") if it["sql"].startswith("RESTORE")][-2]
+    read_now(history, "inner", history.all("version_sent")[restore["version"] - 1]["answers"]["inner"], "RESTORE")
+
+
+@caught_by("joins_follow_their_partners", "versions")
+def an_undrop_is_acknowledged_and_the_table_stays_away(history: History) -> None:
+    read_now(history, "inner", [], "UNDROP")
+
+
+@caught_by("joins_follow_their_partners", "versions")
+def a_dropped_table_still_answers(history: History) -> None:
+    read_now(history, "inner", history.all("version_sent")[0]["answers"]["inner"], "DROP")
+
+
+@caught_by("earlier_versions_stay_as_they_were", "versions")
+def an_earlier_version_is_read_with_a_later_mask(history: History) -> None:
+    row = history.all("past_read")[-1]["rows"][0]
+    row[1] = int(row[1]) - 1
+
+
+@caught_by("earlier_versions_stay_as_they_were", "versions")
+def an_earlier_version_is_gone(history: History) -> None:
+    history.all("past_read")[-1]["rows"] = []
+
+
+@caught_by("estimates_follow_their_partners", "versions")
+def an_earlier_version_is_scaled_by_the_rows_of_another(history: History) -> None:
+    read = history.all("past_read")[-1]
+    group, rows, _ = max(read["rows"], key=lambda row: int(row[1]))
+    read["estimates"].append([[group, {"low": 0.89 * int(rows), "high": 0.91 * int(rows)}]])
+
+
+def posted_cell(history: History) -> list[int]:
+    """Its lot and writer, its postings, those that were abandoned, and the sum of its counters, in the last reading."""
+    return history.all("books_read")[-1]["cells"][0]
+
+
+@caught_by("transactions_are_seen_whole", "postings")
+def a_merge_commits_without_its_transactions_insert(history: History) -> None:
+    posted_cell(history)[2] -= 1
+
+
+@caught_by("abandoned_transactions_leave_nothing", "postings")
+def a_transaction_that_was_hung_up_on_commits_whole(history: History) -> None:
+    cell = posted_cell(history)
+    cell[2:] = [cell[2] + 1, 1, cell[4] + history.all("lots_made")[0]["keys"]]
+
+
+@caught_by("abandoned_transactions_leave_nothing", "postings")
+def a_transaction_outlives_its_error(history: History) -> None:
+    next(it for it in history.all("batch_abandoned") if it["outcome"][0] == "21000")["outcome"] = ["00000", ""]
+
+
+@caught_by("merges_count_once", "postings")
+def a_transaction_that_is_sent_again_counts_twice(history: History) -> None:
+    raced_lot(history)[3:5] = [raced_lot(history)[3] + 1] * 2
+
+
+@caught_by("transactions_are_seen_whole", "postings_in_zones")
+def a_posting_is_lost_with_a_zone(history: History) -> None:
+    posted_cell(history)[2] -= 1
+
+
+def last_days(history: History) -> list[list[int]]:
+    return history.all("days_read")[-1]["days"]
+
+
+def read_after(history: History, kind: str, state: Callable[[dict, dict], list[list[int]]]) -> None:
+    """Ends the record at the first change of this kind, with a reading that is made of that version and the one before."""
+    before, version = next(pair for pair in pairwise(history.all("days_sent")) if pair[1]["kind"] == kind)
+    del history.events[history.events.index(version) + 1 :]
+    append(history, "days_acknowledged")
+    append(history, "look_began", look=-1)
+    append(history, "days_read", days=state(before, version))
+
+
+@caught_by("only_old_rows_expire_and_an_undo_brings_them_back", "seasons")
+def a_day_expires_early(history: History) -> None:
+    del last_days(history)[0]
+
+
+@caught_by("only_old_rows_expire_and_an_undo_brings_them_back", "seasons")
+def an_undo_leaves_the_expired_day_out(history: History) -> None:
+    read_after(history, "undo", lambda _, undone: undone["days"][1:])
+
+
+@caught_by("only_old_rows_expire_and_an_undo_brings_them_back", "seasons")
+def an_undo_brings_back_a_masked_row(history: History) -> None:
+    def with_a_row_more(_: dict, undone: dict) -> list[list[int]]:
+        (day, rows, total), *others = undone["days"]
+        return [[day, rows + 1, total + 1], *others]
+
+    read_after(history, "undo", with_a_row_more)
+
+
+@caught_by("only_old_rows_expire_and_an_undo_brings_them_back", "seasons")
+def an_expired_day_comes_back_by_itself(history: History) -> None:
+    read_after(history, "expiry", lambda before, _: before["days"])
+
+
+@caught_by("joins_follow_their_partners", "sick_side_files")
+def a_garbled_side_file_is_believed(history: History) -> None:
+    row = history.all("join_read")[-1]["rows"][0]
+    row[2] = int(row[2]) ^ 1 << 40
+
+
 @functools.cache
 def original(scenario: str) -> bytes:
     return pickle.dumps(record.read(excerpt.FOLDER / f"{scenario}.jsonl.gz"))
@@ -815,6 +1131,12 @@ def test_overload_may_be_shed():
     history = History(pickle.loads(original("strangers")))
     flood(history)
     assert not list(overload_is_borne(History(history.events)))
+
+
+def test_a_restarted_cluster_may_be_slow_for_half_a_minute():
+    history = History(pickle.loads(original("strangers")))
+    fed_and_restarted(history)
+    assert not list(many_workers_stay_calm(History(history.events)))
 
 
 def test_a_cancel_that_comes_too_late_may_be_answered_404():

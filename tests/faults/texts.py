@@ -4,7 +4,7 @@ Each worker numbers such texts in its own way, and remembers the numbers between
 one worker to another in mid-query, and damage the files that the numbers were read from.
 """
 
-from data import BY_KEY, BY_QUOTE, LANES, MARGIN, QUOTES, Batch, Data, Shape
+from data import BY_KEY, BY_LANE, BY_QUOTE, LANES, MARGIN, QUOTES, Batch, Data, Shape
 from scene import Scene
 from storm import ETCD, Storm
 
@@ -13,15 +13,12 @@ THINK = 1
 CUSTOMERS = 6000
 NAME = "Société anonyme de transports frigorifiques et de messageries maritimes de l''Ouest, succursale régionale nº "
 SOME = "e.customer LIKE '%17'"
+BRANCHES = "right(e.customer, 1)", "e.revenue - l.toll", f"{BY_LANE} WHERE e.customer NOT LIKE '%3'"
 TEXT_SHAPES = {
     "customers": Shape("sample events", "e.customer", "e.revenue", f"events e WHERE {SOME} OR e.customer IS NULL"),
     "margins": Shape("aligned ripple", "e.customer", MARGIN, f"{BY_QUOTE} WHERE {SOME}"),
-    "branches": Shape(
-        "cached",
-        "right(e.customer, 1)",
-        "e.revenue - l.toll",
-        "events e JOIN lanes l ON e.lane = l.lane WHERE e.customer NOT LIKE '%3'",
-    ),
+    "branches": Shape("cached", *BRANCHES, options={"without": ["joined_columns"]}),
+    "joined_branches": Shape("joined columns", *BRANCHES),
 }
 FAULTS = ["kill", "pause", "cut", "corrupt", "wipe"]
 

@@ -3,6 +3,7 @@
 import itertools
 import json
 import math
+import re
 import subprocess
 import sys
 import time
@@ -11,8 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime, timedelta
+from urllib.request import urlopen
 
-from plan import Plan
+from plan import STORE_PORT, Plan
 
 # Each table by its own key, as somebody would load it who knows nothing of the joins to come.
 LAYOUTS = {
@@ -26,8 +28,13 @@ HEADLINE = """SELECT e.lane_id, AVG(e.revenue - q.cost * (1 + t.fuel_rate) - t.f
     WHERE e.event_time >= DATE '2025-06-{day:02}' GROUP BY e.lane_id"""
 SMALL_LOAD_ROWS = 2000
 SLOW_SHARE = 0.05
-# Each query of the mix is asked so many times, for so long, to show the cluster what is wanted.
-ASKINGS, PATIENCE_SECONDS = 6, 2
+# The widest `until` that the engine takes.
+ROUGH = 0.25
+LITERAL = re.compile(r"'[\d-]+'|= \d+")
+# Among so many sets of literals are dates about as early as any analyst's.
+MANY_LITERALS = 200
+# Only the segments that have been read get side files, so those are done when they stop growing, and not at 100%.
+SETTLED_SECONDS = 10
 
 
 @dataclass(frozen=True)
@@ -37,6 +44,12 @@ class Client:
 
     def ballpark(self, *words: str, **options) -> subprocess.CompletedProcess:
         return subprocess.run(["ballpark", *words], env=self.plan.environment(self.name), text=True, **options)
+
+    def output(self, *words: str) -> list[str]:
+        return self.ballpark(*words, stdout=subprocess.PIPE, check=True).stdout.splitlines()
+
+    def questions(self, literals: int, seed: int) -> list[str]:
+        return list(dict.fromkeys(self.output("analysts", "--list", f"--literals={literals}", f"--seed={seed}")))
 
     def wait(self, seconds: float) -> None:
         """Until every worker is up."""
@@ -48,36 +61,82 @@ class Client:
             with suppress(OSError):
                 up = sum(worker["up"] for worker in self.plan.status()["workers"])
 
+    def wait_for_stores(self, seconds: float) -> None:
+        """Until every store has made its files, and serves them."""
+        deadline = time.monotonic() + seconds
+
+        def serves(store: str) -> bool:
+            while time.monotonic() < deadline:
+                with suppress(OSError), urlopen(f"http://{store}:{STORE_PORT}/own", timeout=5):
+                    return True
+                time.sleep(1)
+            return False
+
+        with ThreadPoolExecutor(64) as pool:
+            served = dict(zip(self.plan.stores, pool.map(serves, self.plan.stores)))
+        if late := [store for store, is_ready in served.items() if not is_ready]:
+            sys.exit(f"these stores do not answer: {late}")
+
     def load(self, events_key: str) -> None:
-        """Has the workers read every table from the stores. After a failure it carries on from the last part."""
-        for table, layout in LAYOUTS.items():
-            key = [f"--shard-key={events_key}"] * (table == "shipment_events")
-            done = self.ballpark(
-                "load", table, f"s3://lake/{table}", "--load-id=generated", *layout, *key, stdout=subprocess.PIPE
-            )
-            if done.returncode:
-                sys.exit(f"{table} is not loaded")
-            print(done.stdout.splitlines()[-1], flush=True)
+        """Has the workers read every table from the stores. After a failure it carries on from the last part.
+
+        The tables are loaded side by side, since each load ends with a wait for its slowest machines.
+        """
+
+        def is_loaded(table: str) -> bool:
+            layout = LAYOUTS[table] + [f"--shard-key={events_key}"] * (table == "shipment_events")
+            done = self.ballpark("load", table, f"s3://lake/{table}", "--load-id=generated", *layout, stdout=subprocess.PIPE)
+            print(*done.stdout.splitlines()[-1:], flush=True)
+            return not done.returncode
+
+        with ThreadPoolExecutor(len(LAYOUTS)) as pool:
+            if failed := [table for table, is_in in zip(LAYOUTS, pool.map(is_loaded, LAYOUTS), strict=True) if not is_in]:
+                sys.exit(f"these tables are not loaded: {failed}")
+
+    def deal(self) -> None:
+        """Declares the large tables dealt. Left to the fifth query, that comes after a join is laid out, which is then done twice."""
+        for table in ("shipment_events", "carrier_quotes"):
+            self.output("query", f"CREATE PROJECTION dealt_{table} WITH (dealt = true) AS SELECT * FROM {table}")
 
     def lay_out(self, seconds: float) -> None:
-        """Asks the analysts' questions without waiting for the answers, and then waits for the projections."""
+        """Asks for a rough answer to one question of each kind, and waits for the layouts to settle.
 
-        def ask(sql: str) -> None:
-            deadline = time.monotonic() + PATIENCE_SECONDS
-            with self.plan.send("/v1/query", {"sql": sql, "max_rows": 1, "until": 0.01}, len(sql)) as reply:
-                all(time.monotonic() < deadline for _ in reply)
+        They come all at once, so that one pass over the segments gets every column. They stop early, because their own
+        seeks would hold that pass up.
+        """
+        began = time.monotonic()
+        self._ask_all(self._widest_questions(), {"until": ROUGH}, seconds)
+        self._wait_for_layouts(began, seconds)
 
-        def output(*words: str) -> list[str]:
-            return self.ballpark(*words, stdout=subprocess.PIPE, check=True).stdout.splitlines()
+    def warm(self, seconds: float) -> None:
+        """Runs one question of each kind toward exact for so long at most. Columns are dealt only as they are read."""
+        self._ask_all(self._widest_questions(), {}, seconds)
 
-        began, shown = time.monotonic(), None
-        with ThreadPoolExecutor(7) as pool:
-            list(pool.map(ask, dict.fromkeys(output("analysts", "--list", f"--literals={ASKINGS}", "--seed=0"))))
+    def _widest_questions(self) -> list[str]:
+        latest_first = sorted(self.questions(MANY_LITERALS, 0), key=lambda sql: sql.split("DATE '")[1], reverse=True)
+        return list({LITERAL.sub("", sql): sql for sql in latest_first}.values())
+
+    def _ask_all(self, questions: list[str], request: dict[str, float], seconds: float) -> None:
+        began = time.monotonic()
+
+        def ask(sql: str, coordinator: int) -> None:
+            with self.plan.send("/v1/query", {"sql": sql, "max_rows": 1, **request}, coordinator) as reply:
+                *_, last = map(json.loads, itertools.takewhile(lambda _: time.monotonic() < began + seconds, reply))
+            end = last.get("error") or last["state"]
+            print(f"{time.monotonic() - began:6.1f} s {sql[7:45]}: {end}, {last['rows_read'] / 1e6:.0f}M rows", flush=True)
+
+        with ThreadPoolExecutor(len(questions)) as pool:
+            list(pool.map(ask, questions, itertools.count()))
+
+    def _wait_for_layouts(self, began: float, seconds: float) -> None:
+        shown = None
         while (waited := time.monotonic() - began) < seconds:
-            rows = output("query", "SHOW PROJECTIONS", "--format=csv")[1:]
+            rows = self.output("query", "SHOW PROJECTIONS", "--format=csv")[1:]
             if (states := [row.split(",")[:4] for row in rows]) != shown:
                 print(f"{waited:4.0f} s: {(shown := states)}", flush=True)
-            if states and all(state[1] == "current" for state in states):
+                changed = waited
+            built = all(state[1].startswith(("current", "laid out")) and state[1] != "laid out: 0%" for state in states)
+            if states and built and waited > changed + SETTLED_SECONDS:
                 return print(*rows, sep="\n")
             time.sleep(2)
         sys.exit("the projections are not built")

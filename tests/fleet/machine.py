@@ -1,15 +1,19 @@
 """What one machine of a trial does for itself. Every step may be repeated."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import tarfile
 import time
+from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import gauges
 from plan import CATALOG_PORT, CLIENTS_PORT, COORDINATOR_PORT, STORE_PORT, WORKER_PORT, Plan, interface
 
 HERE = Path(__file__).parent
@@ -17,6 +21,10 @@ HERE = Path(__file__).parent
 OVERCOMMITTED = 1.5
 # As in the fault suite: from two seconds after a cancel, a node uses less than a tenth of a core.
 CANCEL_SECONDS, IDLE_CORES = 2, 0.1
+# A profile keeps so many functions of each stretch, so that those of hundreds of machines are small.
+PROFILE_HERTZ, FUNCTIONS_KEPT = 49, 70
+# Of a worker's log, only so much of each end is packed.
+LOG_END_BYTES = 200_000
 
 
 @dataclass(frozen=True)
@@ -33,6 +41,7 @@ class Machine:
         def at(port: int) -> str:
             return ",".join(f"{machine}:{port}" for machine in plan.coordinators)
 
+        self._keep_running("recorder", sys.executable, HERE / "recorder.py", self.data)
         if self.name in plan.coordinators:
             members = ",".join(f"catalog-{it}={it}:{CATALOG_PORT}" for it in plan.coordinators)
             self._node("catalog", members=members, listen=interface(self.name))
@@ -70,6 +79,12 @@ class Machine:
         (self.data / "slow").touch()
         self.start()
 
+    def fast(self) -> None:
+        """Undoes `slow`."""
+        (self.data / "slow").unlink(missing_ok=True)
+        if pid := self._pid("slow-down"):
+            os.kill(pid, signal.SIGTERM)
+
     def confine(self, group: str, mib: int) -> None:
         """Starts this machine's worker again, cold, in a cgroup whose memory you have limited, and with `--memory MIB`."""
         for name in ("slow-down", *self._workers()):
@@ -84,27 +99,64 @@ class Machine:
         self.start()
 
     def quiet(self, at: float) -> None:
-        """Prints the cores in use just before the cancel `at` that Unix time and 2 s after, and fails unless idle."""
+        """Prints the cores in use just before the cancel `at` that Unix time and 2 s after, and fails unless idle.
+
+        The third figure is that of the process that was busiest afterwards.
+        """
         pids = [pid for pid in map(self._pid, [*self._workers(), "coordinator"]) if pid]
 
-        def used(moment: float) -> float:
+        def used(moment: float) -> list[float]:
             # It is an error to be late.
             time.sleep(moment - time.time())
             stats = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
-            return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+            return [(int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK") for fields in stats]
 
         samples = [used(at + offset) for offset in (-1, 0, CANCEL_SECONDS, CANCEL_SECONDS + 1)]
-        before, after = samples[1] - samples[0], samples[3] - samples[2]
-        print(f"{before:.2f} {after:.2f}")
+        before, after = sum(samples[1]) - sum(samples[0]), sum(samples[3]) - sum(samples[2])
+        busiest = max(end - start for start, end in zip(samples[2], samples[3], strict=True))
+        print(f"{before:.2f} {after:.2f} {busiest:.2f}")
         sys.exit(after > IDLE_CORES * len(pids))
 
-    def profile(self, seconds: float) -> None:
-        """Adds to the logs the functions in which the whole machine spent its time. It takes `perf`."""
-        samples = self.data / "perf.data"
-        subprocess.run(["perf", "record", "-qaNF199", "-o", samples, "sleep", str(seconds)], check=True)
-        with (self.logs / f"profile-{time.strftime('%H%M%S')}.txt").open("w") as report:
-            flags = ["--stdio", "--sort", "comm,symbol", "--percent-limit", "0.2", "-w", "6,15,160"]
-            subprocess.run(["perf", "report", "-qi", samples, *flags], stdout=report, stderr=subprocess.DEVNULL)
+    def gauge(self) -> None:
+        """Prints how fast this machine writes, and how fast it receives while it sends. Run it on all workers at once."""
+        ring = self.plan.workers
+        network = gauges.network_mib_a_second(self.name, ring[(ring.index(self.name) + 1) % len(ring)])
+        print(f"network {network:.0f} MiB/s, disk {gauges.disk_mib_a_second(self.data):.0f} MiB/s")
+
+    def profile(self) -> None:
+        """From now on, samples the functions in which the whole machine spends its time. It takes `perf`."""
+        # As a stream, the samples can be read while more are coming, and after a crash.
+        record = f'exec perf record -qaN -e cpu-clock -k realtime -F {PROFILE_HERTZ} -m 8 -o - > "$0"'
+        self._keep_running("perf", "sh", "-c", record, self.data / f"{time.time():.0f}.perf")
+
+    def pack(self, to: str, stretch: int) -> None:
+        """Writes this machine's logs, records and profile so far into one small file in the folder `to`.
+
+        The profile is kept by stretches of so many seconds. Longer ones make a smaller file, and blur short phases.
+        """
+        (self.logs / "profile.json").write_text(json.dumps(self._functions(stretch)))
+        with tarfile.open(Path(to) / f"{self.name}.tar.xz", "w:xz", preset=2) as archive:
+            for log in self.logs.iterdir():
+                packed = log
+                if log.name.startswith("worker") and log.stat().st_size > 2 * LOG_END_BYTES:
+                    text, packed = log.read_bytes(), self.data / "shortened"
+                    packed.write_bytes(text[:LOG_END_BYTES] + b"\n" + text[-LOG_END_BYTES:])
+                archive.add(packed, log.name)
+
+    def _functions(self, stretch: int) -> dict[float, dict[str, int]]:
+        """For the middle of each stretch of time, the samples of the busiest functions and of all the rest."""
+        stretches: dict[float, Counter[str]] = defaultdict(Counter)
+        for path in self.data.glob("*.perf"):
+            with path.open() as samples:
+                command = ["perf", "script", "--no-inline", "-i", "-", "-F", "comm,time,ip,sym"]
+                lines = subprocess.run(command, stdin=samples, capture_output=True, text=True).stdout.splitlines()
+            for line in lines:
+                with suppress(ValueError):
+                    thread, at, _, function = line.split(maxsplit=3)
+                    middle = (float(at.rstrip(":")) // stretch + 0.5) * stretch
+                    stretches[middle]["idle" if thread == "swapper" else f"{thread} {function[:130]}"] += 1
+        kept = {at: dict(counts.most_common(FUNCTIONS_KEPT)) for at, counts in stretches.items()}
+        return {at: top | {"the rest": stretches[at].total() - sum(top.values())} for at, top in kept.items()}
 
     def _address(self, port: int) -> dict[str, str]:
         return {"listen": f"{interface(self.name)}:{port}", "advertise": f"{self.name}:{port}"}
@@ -140,7 +192,8 @@ class Machine:
         (self.data / f"{name}.pid").write_text(str(process.pid))
 
     def _pid(self, name: str) -> int | None:
-        with suppress(OSError):
+        # A power cut may leave the file empty.
+        with suppress(OSError, ValueError):
             pid = int((self.data / f"{name}.pid").read_text())
             return pid if os.readlink(f"/proc/{pid}/exe") else None
         return None

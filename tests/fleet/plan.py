@@ -9,6 +9,8 @@ from urllib.request import Request, urlopen
 from zlib import crc32
 
 CATALOG_PORT, CLIENTS_PORT, COORDINATOR_PORT, WORKER_PORT, STORE_PORT = 2379, 7700, 7701, 7800, 7709
+GAUGE_PORT = 7708
+LOGGED = ("query::coordinator::online", "layout::stored", "query::task::course")
 
 
 def interface(machine: str) -> str:
@@ -61,6 +63,8 @@ class Plan:
             "BALLPARK_TOKEN": self.token,
             "AWS_ENDPOINT_URL": f"http://{store}:{STORE_PORT}",
             "AWS_SKIP_SIGNATURE": "true",
+            # The report takes each round's times from these lines.
+            "BALLPARK_LOG": ",".join(["warn,ballpark=info", *(f"ballpark_{it}=debug" for it in LOGGED)]),
         }
 
     def send(self, path: str, body: dict | None = None, coordinator: int = 0):
@@ -68,6 +72,6 @@ class Plan:
         url, headers = self.urls[coordinator % len(self.urls)], {"Authorization": f"Bearer {self.token}"}
         return urlopen(Request(url + path, body and json.dumps(body).encode(), headers), timeout=60)
 
-    def status(self) -> dict:
-        with self.send("/v1/status") as reply:
+    def status(self, coordinator: int = 0) -> dict:
+        with self.send("/v1/status", coordinator=coordinator) as reply:
             return json.load(reply)

@@ -1,18 +1,19 @@
 """One read-only S3 bucket made of a folder on each of many machines: `store.py FOLDER PORT ME MACHINE...`.
 
-It speaks just enough of S3 for a load, and asks for no credentials. Any machine lists the whole bucket, and sends a
-reader on to the machine that has the file, so the store grows with the machines and is never the limit.
+It speaks just enough of S3 for a load, and asks for no credentials. Any machine lists the whole bucket, and relays a
+file from the machine that has it, since a worker follows no redirect. So the store grows with the machines.
 The file `FOLDER/TABLE/NAME` of the third machine has the key `TABLE/0002-NAME`.
 """
 
 import json
 import re
+import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 from plan import interface
 
@@ -36,11 +37,19 @@ class Store(BaseHTTPRequestHandler):
             if MACHINES[int(owner)] == ME:
                 self._send_file(FOLDER / table / name)
             else:
-                self._reply(307, Location=f"http://{MACHINES[int(owner)]}:{PORT}{self.path}")
+                self._relay(MACHINES[int(owner)])
         else:
             self._reply(404)
 
     do_HEAD = do_GET
+
+    def _relay(self, owner: str) -> None:
+        wanted = {"Range": self.headers["Range"]} if "Range" in self.headers else {}
+        request = Request(f"http://{owner}:{PORT}{self.path}", headers=wanted, method=self.command)
+        with urlopen(request, timeout=60) as reply:
+            headers = {name: reply.headers[name] for name in ("ETag", "Content-Range")}
+            self._reply(reply.status, length=int(reply.headers["Content-Length"]), **headers)
+            shutil.copyfileobj(reply, self.wfile, 1 << 20)
 
     def _send_file(self, path: Path) -> None:
         size = path.stat().st_size

@@ -1,5 +1,8 @@
 //! The command line.
 
+// The future of a coordinator nests more deeply than the compiler expects.
+#![recursion_limit = "256"]
+
 use std::io::{IsTerminal, Write, stderr, stdout};
 use std::process::ExitCode;
 use std::sync::Mutex;
@@ -8,16 +11,17 @@ use std::time::Duration;
 use ballpark::client::printable_lines;
 use ballpark::local::ClusterCommand;
 use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, RETIRED_STATUS, WorkerCommand};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ballpark_memory::Allocator = ballpark_memory::Allocator;
 
 /// Join-and-aggregate SQL over a cluster: estimates with honest bounds, until the exact answer lands.
 #[derive(Parser)]
 #[command(name = "ballpark", version, args_override_self = true)]
+#[expect(clippy::large_enum_variant, reason = "a process has one")]
 enum Command {
     #[command(flatten)]
     Client(ballpark::client::Command),
@@ -42,7 +46,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         // As for any program that Ctrl-C ends. The table has said so already.
         Err(error)
-            if error.downcast_ref::<Error>().is_some_and(|error| error.code == "cancelled")
+            if error.downcast_ref::<Error>().is_some_and(|error| error.code == Code::Cancelled)
                 && stdout().is_terminal() =>
         {
             ExitCode::from(130)
@@ -50,7 +54,7 @@ fn main() -> ExitCode {
         Err(error) => {
             // A node's log may be on the very disk that is full.
             _ = writeln!(stderr(), "error: {}", printable_lines(format_args!("{error:#}")));
-            let is_retired = error.downcast_ref::<Error>().is_some_and(|error| error.code == "retired");
+            let is_retired = error.downcast_ref::<Error>().is_some_and(|error| error.code == Code::Retired);
             if is_retired { RETIRED_STATUS.into() } else { ExitCode::FAILURE }
         }
     }

@@ -8,9 +8,25 @@ use std::path::Path;
 use std::time::Duration;
 
 use ballpark_catalog::{Backend, Catalog, Change, EtcdAccess, Placed, Settings, Stored};
-use ballpark_storage::{SegmentId, SegmentInfo};
+use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
 
 const DAYS_APART: i64 = 100;
+/// No cluster loads all of its data within the history that it keeps.
+const LOADS_TO_A_CHECKPOINT: i64 = 32;
+
+/// Real segments differ in the low digits of their statistics. Exact repeats would make a checkpoint compress too well.
+fn vary(stats: &mut ColumnStats) {
+    let about_a_tenth = |of: u64| rand::random_range(0..=of / 10);
+    stats.distinct += about_a_tenth(stats.distinct);
+    stats.value_bytes *= rand::random_range(0.9..1.1);
+    if let (Some((least, greatest)), Some(bulk)) = (&mut stats.range, &mut stats.bulk) {
+        let width = greatest.abs_diff(*least);
+        *greatest += (width / 10 + about_a_tenth(width)) as i64;
+        bulk.all.high = *greatest as f64;
+        bulk.ordinary.high += about_a_tenth(width) as f64;
+        bulk.centre += about_a_tenth(width) as f64;
+    }
+}
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -35,11 +51,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let real = Vec::from_iter(table.segments.iter().filter(|stored| stored.info.partition.is_some()));
 
     for times in 1..(segments as usize).div_ceil(real.len()) as i64 {
-        let earlier = |Stored { info, holders }: &Stored| {
+        let earlier = |Stored { info, holders, .. }: &Stored| {
             let columns = info.columns.each().enumerate().map(|(at, mut stats)| {
                 if Some(at) == table.time_column {
                     let days = DAYS_APART * times;
                     stats.range = stats.range.map(|(first, last)| (first - days, last - days));
+                } else {
+                    vary(&mut stats);
                 }
                 stats
             });
@@ -56,9 +74,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             provenance: Default::default(),
             new_files_only: false,
             files_seen: None,
+            keys_checked_at: None,
             refreshes: Vec::new(),
         };
         catalog.commit(load).await?;
+        if times % LOADS_TO_A_CHECKPOINT == 0 {
+            catalog.forget_older_than(Duration::ZERO).await?;
+        }
     }
     Ok(catalog.forget_older_than(Duration::ZERO).await?)
 }

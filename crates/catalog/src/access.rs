@@ -5,10 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::names::{PUBLIC_SCHEMA, all_tables_in, personal_schema_of, schema_granted_by, schema_grants_of};
+use crate::privileges::{WriteGrant, Writers};
 use crate::revision::{is_staged_by_a_load, staged_for};
+use crate::schemas::Schemas;
 
 /// The group that everybody is in.
 pub const PUBLIC: &str = "public";
@@ -20,6 +23,7 @@ pub const QUERY_HISTORY: &str = "query_history";
 
 /// Every reader can save queries, and every coordinator keeps them all in memory.
 const MOST_SAVED_BYTES_EACH: usize = 256 << 10;
+const LARGEST: &str = "\n-- ballpark.saved.largest ";
 
 type Grantees = BTreeSet<String>;
 
@@ -30,6 +34,12 @@ pub struct Access {
     pub readers: BTreeMap<String, Grantees>,
     pub settings: BTreeMap<(String, Setting), f64>,
     pub saved: Vec<SavedQuery>,
+    /// A checkpoint stores this at its end, since earlier formats lack it.
+    #[serde(skip)]
+    pub writers: Writers,
+    /// It is stored like `writers`.
+    #[serde(skip)]
+    pub schemas: Schemas,
 }
 
 /// Infinity means none, even if a group has one.
@@ -40,16 +50,53 @@ pub enum Setting {
     MaxQueries,
     /// In seconds.
     StatementTimeout,
+    /// Only a user who is shut out has it, and it is always off. Its grantee is their [`login_name`].
+    Login,
+    /// In bytes.
+    PrivateQuota,
+}
+
+/// What a user is shut out as. A provider may write an address in other capitals than an admin does, so those do not count.
+pub fn login_name(user: &str) -> String {
+    format!("{USER}{}", user.to_lowercase())
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredQuery", into = "StoredQuery")]
 pub struct SavedQuery {
     pub owner: String,
     pub name: String,
     pub sql: String,
     pub until: Option<f64>,
+    /// How many groups `until` is about: a number, or `all`.
+    pub largest: Option<String>,
     /// The group that sees it too.
     pub team: Option<String>,
+}
+
+/// Catalogs and backups have no field for `largest`, so it is a comment after the SQL, as a view's origin is. The comment is
+/// written even if it is blank, so that none of the user's own is taken for it.
+#[derive(Serialize, Deserialize)]
+struct StoredQuery {
+    owner: String,
+    name: String,
+    sql: String,
+    until: Option<f64>,
+    team: Option<String>,
+}
+
+impl From<SavedQuery> for StoredQuery {
+    fn from(SavedQuery { owner, name, sql, until, largest, team }: SavedQuery) -> Self {
+        Self { owner, name, sql: format!("{sql}{LARGEST}{}", largest.unwrap_or_default()), until, team }
+    }
+}
+
+impl From<StoredQuery> for SavedQuery {
+    fn from(StoredQuery { owner, name, sql, until, team }: StoredQuery) -> Self {
+        let (sql, largest) = sql.rsplit_once(LARGEST).unwrap_or((&sql, ""));
+        let largest = (!largest.is_empty()).then(|| largest.into());
+        Self { owner, name, sql: sql.into(), until, largest, team }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +121,13 @@ pub enum AccessChange {
     Restore(BackedUpAccess),
     /// Closes each of these to all but its readers, unless it has been closed by name here.
     RestoreReaders(BTreeMap<String, Grantees>),
+    GrantWrites(WriteGrant),
+    /// Gives or takes CREATE on the schemas that its `relations` stand for.
+    GrantCreate {
+        relations: Vec<String>,
+        grantees: Vec<String>,
+        gives: bool,
+    },
 }
 
 /// An [`Access`] as JSON can hold it, which has only text for keys, and no infinity.
@@ -83,19 +137,73 @@ pub struct BackedUpAccess {
     readers: BTreeMap<String, Grantees>,
     settings: Vec<(String, Setting, Option<f64>)>,
     saved: Vec<SavedQuery>,
+    /// Backups and entries of earlier releases end before this.
+    #[serde(default, deserialize_with = "crate::history::if_present")]
+    writers: Writers,
+    /// Each with those who hold CREATE on it.
+    #[serde(default, deserialize_with = "crate::history::if_present")]
+    schemas: BTreeMap<String, Grantees>,
+}
+
+impl AccessChange {
+    /// The tables and views that a GRANT or a REVOKE names, and then its grantees.
+    pub fn names(&self) -> Option<(&[String], &[String])> {
+        match self {
+            Self::Grant { relations, grantees, .. }
+            | Self::GrantCreate { relations, grantees, .. }
+            | Self::GrantWrites(WriteGrant { relations, grantees, .. }) => Some((relations, grantees)),
+            _ => None,
+        }
+    }
+
+    /// The part of it that gives or takes SELECT.
+    pub fn of_reading(&self) -> Option<Self> {
+        match self.clone() {
+            Self::GrantWrites(WriteGrant { relations, grantees, with_select: true, gives, .. }) => {
+                Some(Self::Grant { relations, grantees, may_read: gives })
+            }
+            grant @ Self::Grant { .. } => Some(grant),
+            _ => None,
+        }
+    }
+}
+
+impl AccessChange {
+    /// The [`login_name`] of the user whom it shuts out.
+    pub fn shuts_out(&self) -> Option<&str> {
+        match self {
+            Self::Set { grantee, setting: Setting::Login, value: Some(_) } => Some(grantee),
+            _ => None,
+        }
+    }
 }
 
 impl BackedUpAccess {
     /// Returns them as a part that changes nothing else when it is restored.
     pub fn take_time_limits(&mut self) -> Option<Self> {
         let settings = Vec::from_iter(self.settings.extract_if(.., |it| it.1 == Setting::StatementTimeout));
-        let (readers, saved) = Default::default();
+        let (readers, saved, schemas) = Default::default();
         (!settings.is_empty()).then(|| Self {
             default_readers: [PUBLIC.into()].into(),
             readers,
             settings,
             saved,
+            writers: Writers::default(),
+            schemas,
         })
+    }
+
+    pub fn schemas(&self) -> impl Iterator<Item = &String> {
+        self.schemas.keys()
+    }
+
+    /// Keeps its writers from the tables that a cluster has of its own.
+    pub fn spare<'a>(&mut self, tables: impl Iterator<Item = &'a String>, own: &Writers) {
+        // A restore's last step has only time limits, and must not give every table grants of its own.
+        if self.writers.default.is_empty() && self.writers.named.is_empty() {
+            return;
+        }
+        self.writers.named.extend(tables.map(|name| (name.clone(), own.of(name).clone())));
     }
 
     /// The names that are closed, whether or not anything bears them, each with its readers.
@@ -117,17 +225,52 @@ impl Default for Access {
             readers: [(QUERY_HISTORY.into(), Grantees::new())].into(),
             settings: BTreeMap::new(),
             saved: Vec::new(),
+            writers: Writers::default(),
+            schemas: Schemas::default(),
         }
     }
 }
 
 impl Access {
+    pub fn is_shut_out(&self, user: &str) -> bool {
+        !self.settings.is_empty() && self.settings.contains_key(&(login_name(user), Setting::Login))
+    }
+
     pub fn readers_of(&self, relation: &str) -> &Grantees {
-        self.named_readers(relation).unwrap_or(&self.default_readers)
+        static NOBODY: Grantees = Grantees::new();
+        if personal_schema_of(relation).is_some() {
+            return &NOBODY;
+        }
+        let of_schema = || self.readers.get(&schema_grants_of(relation)?);
+        self.named_readers(relation).or_else(of_schema).unwrap_or(&self.default_readers)
+    }
+
+    /// A new schema starts from the grants on all tables, unless its name has some from before.
+    pub(crate) fn add_schema(&mut self, name: &str, creators: Grantees) {
+        self.schemas.creators.entry(name.into()).or_insert(creators);
+        self.readers.entry(all_tables_in(name)).or_insert_with(|| self.default_readers.clone());
+        self.writers.named.entry(all_tables_in(name)).or_insert_with(|| self.writers.default.clone());
+    }
+
+    /// These names, and where one stands for a whole schema, those in it that have grants of their own.
+    pub fn reached_by(&self, relations: &[String]) -> Vec<String> {
+        let schemas = Vec::from_iter(relations.iter().filter_map(|name| schema_granted_by(name)));
+        let named =
+            self.readers.keys().chain(self.writers.named.keys()).filter(|it| schema_granted_by(it).is_none());
+        let within = named.filter(|name| schemas.contains(&self.schemas.split(name).0));
+        within.chain(relations).cloned().collect()
+    }
+
+    /// The same for a GRANT or a REVOKE. Only a grant that names the history opens it.
+    fn changed_by(&self, relations: &[String], gives: bool) -> Vec<String> {
+        let mut reached = self.reached_by(relations);
+        reached.retain(|name| !gives || name != QUERY_HISTORY || relations.contains(name));
+        reached
     }
 
     /// A staging table has the readers of the table that it is for. One that is only named like that may have its own.
     fn named_readers(&self, relation: &str) -> Option<&Grantees> {
+        let relation = crate::tombstones_owner(relation).unwrap_or(relation);
         let own = self.readers.get(relation).filter(|_| !is_staged_by_a_load(relation));
         own.or_else(|| self.readers.get(staged_for(relation)))
     }
@@ -136,7 +279,11 @@ impl Access {
     pub fn grantees(&self) -> impl Iterator<Item = &String> {
         let readers = self.readers.values().chain([&self.default_readers]).flatten();
         let teams = self.saved.iter().filter_map(|query| query.team.as_ref());
-        readers.chain(self.settings.keys().map(|(grantee, _)| grantee)).chain(teams)
+        readers
+            .chain(self.settings.keys().map(|(grantee, _)| grantee))
+            .chain(teams)
+            .chain(self.writers.grantees())
+            .chain(self.schemas.creators.values().flatten())
     }
 
     pub fn after(&self, change: &AccessChange) -> Self {
@@ -146,7 +293,7 @@ impl Access {
     }
 
     pub fn backed_up(&self) -> BackedUpAccess {
-        let Self { default_readers, readers, settings, saved } = self.clone();
+        let Self { default_readers, readers, settings, saved, writers, schemas } = self.clone();
         let finite =
             |((grantee, setting), value): (_, f64)| (grantee, setting, value.is_finite().then_some(value));
         BackedUpAccess {
@@ -154,11 +301,14 @@ impl Access {
             readers,
             settings: settings.into_iter().map(finite).collect(),
             saved,
+            writers,
+            schemas: schemas.creators,
         }
     }
 
     /// A closed table must not open by being renamed. A name that has grants of its own keeps them.
     pub(crate) fn follow_rename(&mut self, old: &str, new: &str) {
+        self.writers.follow_rename(old, new);
         if let Some(readers) = self.named_readers(old).cloned() {
             self.readers.entry(new.into()).or_insert(readers);
         }
@@ -172,7 +322,7 @@ impl Access {
         }
         let what = format!("the name {new} has grants of its own, to some who may not read {old}");
         Err(Error::user(
-            "bad_request",
+            Code::BadRequest,
             format!("{what}; revoke those, or grant them {old} first, as SHOW GRANTS has them"),
         ))
     }
@@ -202,7 +352,7 @@ impl Access {
         if kept.chain([new]).map(SavedQuery::bytes).sum::<usize>() > MOST_SAVED_BYTES_EACH {
             let most = MOST_SAVED_BYTES_EACH >> 10;
             return Err(Error::user(
-                "too_large",
+                Code::TooLarge,
                 format!("each user may save {most} KiB of queries; delete some"),
             ));
         }
@@ -216,15 +366,31 @@ impl Access {
                     true => readers.extend(grantees.iter().cloned()),
                     false => readers.retain(|reader| !grantees.contains(reader)),
                 };
-                for name in relations {
-                    let so_far = self.readers_of(name).clone();
-                    edit(self.readers.entry(name.clone()).or_insert(so_far));
+                for name in self.changed_by(relations, *may_read) {
+                    let so_far = self.readers_of(&name).clone();
+                    match name == all_tables_in(PUBLIC_SCHEMA) {
+                        true => edit(&mut self.default_readers),
+                        false => edit(self.readers.entry(name).or_insert(so_far)),
+                    }
                 }
                 if relations.is_empty() {
                     let named =
                         self.readers.iter_mut().filter(|(name, _)| !may_read || *name != QUERY_HISTORY);
                     named.map(|(_, readers)| readers).chain([&mut self.default_readers]).for_each(edit);
                 }
+            }
+            AccessChange::GrantCreate { relations, grantees, gives } => {
+                let named = Grantees::from_iter(grantees.iter().cloned());
+                for schema in relations.iter().filter_map(|name| schema_granted_by(name)) {
+                    if let Some(creators) = self.schemas.creators.get_mut(schema) {
+                        *creators = if *gives { &*creators | &named } else { &*creators - &named };
+                    }
+                }
+            }
+            AccessChange::GrantWrites(grant) => {
+                let relations = self.changed_by(&grant.relations, grant.gives);
+                self.writers.apply(&WriteGrant { relations, ..grant.clone() });
+                change.of_reading().inspect(|reading| self.apply(reading));
             }
             AccessChange::Set { grantee, setting, value: Some(value) } => {
                 self.settings.insert((grantee.clone(), *setting), *value);
@@ -248,13 +414,18 @@ impl Access {
         }
     }
 
-    fn restore(&mut self, BackedUpAccess { default_readers, readers, settings, saved }: BackedUpAccess) {
+    fn restore(&mut self, backup: BackedUpAccess) {
+        let BackedUpAccess { default_readers, readers, settings, saved, writers, schemas } = backup;
+        self.writers.restore(writers);
         // The backup's grants may close what is open here, but must never open what is closed.
         if self.default_readers.contains(PUBLIC) {
             self.default_readers = default_readers;
             for (name, readers) in readers {
                 self.readers.entry(name).or_insert(readers);
             }
+        }
+        for (name, creators) in schemas {
+            self.add_schema(&name, creators);
         }
         for (grantee, setting, value) in settings {
             self.settings.entry((grantee, setting)).or_insert(value.unwrap_or(f64::INFINITY));
@@ -265,5 +436,28 @@ impl Access {
 
     fn unsave(&mut self, owner: &str, name: &str) {
         self.saved.retain(|query| query.owner != owner || query.name != name);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_query_is_stored_with_or_without_its_number_of_groups() {
+        let stored = postcard::to_stdvec(&("ada", "q", "SELECT 1", Some(0.01), None::<String>)).unwrap();
+        let older: SavedQuery = postcard::from_bytes(&stored).unwrap();
+        assert_eq!((older.sql.as_str(), older.until, &older.largest), ("SELECT 1", Some(0.01), &None));
+
+        for largest in [None, Some("all".into())] {
+            let query = SavedQuery { sql: format!("SELECT 1{LARGEST}7"), largest, ..older.clone() };
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&query).unwrap()), Ok(query));
+        }
+    }
+
+    /// A setting that was added before this one would let everybody back in.
+    #[test]
+    fn a_stored_catalog_knows_login_by_its_place() {
+        assert_eq!(postcard::to_stdvec(&Setting::Login).unwrap(), [4]);
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::Birth;
 use parking_lot::Mutex;
 use tokio::time::{sleep, sleep_until};
@@ -14,12 +14,12 @@ use crate::follower::{Follower, aside};
 use crate::history::{History, Lasting, decode, encode, encode_checkpoint};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
-use crate::log::{Log, Tail};
+use crate::log::{Log, LogSize, Tail};
 use crate::mirror::forked;
 use crate::signature::Place;
 use crate::{
-    Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Neighbours, Receipt, Signer, Snapshot, Standing, Swap,
-    rules,
+    Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Neighbours, Receipt, Signer, Snapshot, Stamp, Standing,
+    Swap, rules,
 };
 
 /// How long a commit keeps trying to learn whether an unanswered append went in.
@@ -54,7 +54,7 @@ impl Settings {
     pub fn check(self) -> Result<Self> {
         if !self.partitions.is_power_of_two() || self.copies == 0 {
             return Err(Error::user(
-                "bad_settings",
+                Code::BadSettings,
                 "partitions must be a power of two, and copies at least 1",
             ));
         }
@@ -82,6 +82,8 @@ pub struct Catalog {
     /// When the turn that another coordinator has asked for ends.
     given_turn: Mutex<Option<Instant>>,
     neighbours: OnceLock<Weak<dyn Neighbours>>,
+    /// Whether its entries are stamped. Tables keep their earlier versions from the first that is, so somebody must then forget those.
+    stamps: bool,
 }
 
 impl Catalog {
@@ -93,7 +95,7 @@ impl Catalog {
 
     /// Reads the catalog, which may be empty. It answers only while its [`Standing`] is kept confirmed.
     pub async fn open_in_doubt(backend: &Backend, signer: Signer) -> Result<Self> {
-        let catalog = Self { signer, ..Self::over(backend.connect().await?) };
+        let catalog = Self { signer, ..Self::over(backend.connect().await?).keeping_versions() };
         catalog.unconfirmed().await?;
         catalog.standing().watch();
         Ok(catalog)
@@ -104,7 +106,7 @@ impl Catalog {
         let Settings { partitions, copies } = settings.check()?;
         let found = Change::Found { cluster: rand::random(), secret: rand::random(), partitions, copies };
         match self.append(found, false).await {
-            Err(error) if error.code != "founded" => Err(error),
+            Err(error) if error.code != Code::Founded => Err(error),
             _ => Ok(()),
         }
     }
@@ -138,7 +140,12 @@ impl Catalog {
             mending,
             given_turn,
             neighbours,
+            stamps: false,
         }
+    }
+
+    pub(crate) fn keeping_versions(self) -> Self {
+        Self { stamps: true, ..self }
     }
 
     pub fn set_neighbours(&self, neighbours: Weak<dyn Neighbours>) {
@@ -195,10 +202,10 @@ impl Catalog {
         tokio::select! {
             biased;
             latest = self.latest() => latest,
-            () = until_lost => Err(Error::transient("catalog_unavailable", message)),
-            () = until_too_late, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
-            () = until_leader_is_deaf, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
-            () = until_leaderless, if !waits_for_elections => Err(Error::transient("catalog_unavailable", message)),
+            () = until_lost => Err(Error::transient(Code::CatalogUnavailable, message)),
+            () = until_too_late, if !waits_for_elections => Err(Error::transient(Code::CatalogUnavailable, message)),
+            () = until_leader_is_deaf, if !waits_for_elections => Err(Error::transient(Code::CatalogUnavailable, message)),
+            () = until_leaderless, if !waits_for_elections => Err(Error::transient(Code::CatalogUnavailable, message)),
         }
     }
 
@@ -261,7 +268,7 @@ impl Catalog {
         }
         let message =
             "a worker's mirror of the catalog has changes that no coordinator of this cluster has signed";
-        Err(Error::transient("forged_mirror", message))
+        Err(Error::transient(Code::ForgedMirror, message))
     }
 
     fn must_agree_with(&self, excerpt: &Excerpt) -> Result<()> {
@@ -323,6 +330,10 @@ impl Catalog {
         self.follower.known().fingerprint(version)
     }
 
+    pub async fn size(&self, within: Duration) -> Option<LogSize> {
+        self.log.size(within).await
+    }
+
     /// The first version that can still be read.
     pub fn oldest(&self) -> u64 {
         self.follower.known().oldest()
@@ -377,8 +388,14 @@ impl Catalog {
             self.require_spare_room(change.spare_room_to_leave()).await?;
         }
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
-        let entry = self.follower.latest().await?.next_entry(change);
-        let record = encode(&entry)?;
+        let history = self.follower.latest().await?;
+        let entry = history.next_entry(if self.stamps {
+            Change::Stamped(Stamp::now(), change.into())
+        } else {
+            change
+        });
+        let (record, change) = (encode(&entry)?, entry.change.unstamped());
+        drop(history);
         // Whoever has the turn may be waiting for a confirmation, and so for the entries that come before one.
         let mut turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
         let mut races_lost = 0;
@@ -391,19 +408,19 @@ impl Catalog {
                 self.standing().until_confirmed().await?;
             }
             let history = self.follower.known();
-            if history.precedence.holds_back(&entry.change, history.latest()) {
+            if history.precedence.holds_back(change, history.latest()) {
                 drop((history, turn));
-                while self.follower.latest().await?.precedence.holds_back(&entry.change, &self.known()) {
+                while self.follower.latest().await?.precedence.holds_back(change, &self.known()) {
                     sleep(LOOK_FOR_TURN_EVERY).await;
                 }
                 turn = Some(self.turn.lock().await);
                 continue;
             }
             rule(&history)?;
-            rules::check(&history, &entry.change)?;
+            rules::check(&history, change)?;
             let (version, began) = (history.latest().version + 1, Instant::now());
             let signed = |record: &[u8]| self.signer.signed_record(Place::Entry(version), record);
-            if let Some(pin) = history.latest().pin_before(&entry.change) {
+            if let Some(pin) = history.latest().pin_before(change) {
                 let pin = history.next_entry(pin);
                 self.contend(version, pin.nonce, &signed(&encode(&pin)?)?).await?;
             } else if let Some(made) = self.contend(version, entry.nonce, &signed(&record)?).await? {
@@ -433,7 +450,7 @@ impl Catalog {
         } else {
             return Ok(());
         };
-        Err(Error::transient("disk_full", format!("{full}; free some space, or drop a table")))
+        Err(Error::transient(Code::DiskFull, format!("{full}; free some space, or drop a table")))
     }
 
     /// Offers a record as `version` until some entry has that version, and returns what it made if it is ours. An
@@ -445,7 +462,7 @@ impl Catalog {
             let trouble = match self.unconfirmed().await {
                 Ok(latest) if latest.version < version => match offered {
                     // Only the embedded log says so, and none of its offers is still on its way.
-                    Err(error) if error.code == "disk_full" => return Err(error),
+                    Err(error) if error.code == Code::DiskFull => return Err(error),
                     offered => offered.err(),
                 },
                 Ok(_) => {
@@ -458,7 +475,7 @@ impl Catalog {
                 }
                 Err(error) => Some(error),
             };
-            if let Some(full) = trouble.as_ref().filter(|error| error.code == "catalog_full") {
+            if let Some(full) = trouble.as_ref().filter(|error| error.code == Code::CatalogFull) {
                 return Err(full.clone());
             }
             if began.elapsed() > SETTLE_WITHIN {
@@ -552,9 +569,9 @@ fn records_after(tail: &Tail, after: u64) -> impl Iterator<Item = (Place, &[u8])
 }
 
 fn gone(version: u64) -> Error {
-    Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"))
+    Error::user(Code::SnapshotGone, format!("snapshot {version} is no longer kept; run the query again"))
 }
 
 fn outcome_unknown(why: &str) -> Error {
-    Error::transient("outcome_unknown", format!("the catalog may or may not have taken the change: {why}"))
+    Error::transient(Code::OutcomeUnknown, format!("the catalog may or may not have taken the change: {why}"))
 }

@@ -7,16 +7,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow_schema::SchemaRef;
-use ballpark_error::{Error, Result};
-use ballpark_storage::{SegmentId, SegmentInfo};
+use ballpark_error::{Code, Error, Result};
+use ballpark_storage::{SegmentId, SegmentInfo, SegmentVersion, require_fit_key, with_primary_key};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Correction, PeopleChange, ProjectionChange, Proposal, Provenance, Publication, Reckoning,
-    Refresh, ReplicaSet, RestoredReceipt, Snapshot, Stored, Table, View, Worker,
+    AccessChange, Alteration, Correction, Forgetting, MaskMerge, PeopleChange, ProjectionChange, Proposal,
+    Provenance, Publication, Reckoning, Refresh, Replacement, ReplicaSet, RestoredReceipt,
+    RestoredTombstones, Retention, Revert, SchemaChange, Snapshot, Stamp, Stored, Table, TableReplacement,
+    View, Worker, Write,
 };
 
+/// It is encoded by position, so a new kind goes at the end. A part of a [`Self::Together`] is followed by the next part, so no
+/// kind can be given a further field, even an optional one.
+///
 /// A change that names files carries `begun`: a version read before any of those files was written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
@@ -45,6 +50,9 @@ pub enum Change {
         /// The [`Provenance::digest_of_files`] that the table must still have. Only the rules need it.
         #[serde(skip)]
         files_seen: Option<u64>,
+        /// As in [`Snapshot::require_keys_checked`]. Only the rules need it.
+        #[serde(skip)]
+        keys_checked_at: Option<u64>,
         /// They keep the table's projections current. One that cannot land is left out, and the load lands without it.
         refreshes: Vec<Refresh>,
     },
@@ -57,7 +65,7 @@ pub enum Change {
     },
     Retain {
         table: String,
-        retention: Option<String>,
+        retention: Option<Retention>,
     },
     CreateView {
         name: String,
@@ -67,8 +75,8 @@ pub enum Change {
     DropView {
         name: String,
     },
-    /// Swaps segments for others with the same rows.
-    Replace {
+    /// A [`Self::Replace`] as formats up to 17 have it. It is only read.
+    FormerReplace {
         table_id: u64,
         begun: u64,
         removed: Vec<SegmentId>,
@@ -83,8 +91,8 @@ pub enum Change {
     Sweep {
         horizon: u64,
     },
-    /// Workers that have started. One that comes with another disk holds nothing.
-    Join(Vec<Worker>),
+    /// A [`Self::Join`] as formats up to 17 have it. It is only read.
+    FormerJoin(Vec<Worker>),
     /// The worker stops being anyone's home, and keeps serving what it holds.
     Retire {
         worker: String,
@@ -143,7 +151,7 @@ pub enum Change {
         id: u128,
     },
     /// The changes of a transaction, which make one version. Each is checked on what those before it have made. At most
-    /// one is a correction, and its `basis` is the mark that its table had before them all.
+    /// one is a [`Self::Correct`], and its `basis` is the mark that its table had before them all.
     Together(Vec<Self>),
     /// Makes a table whose id is the version of an earlier entry, which was written for that alone. So one entry can make
     /// several tables, and a view can name a table's id before either is committed.
@@ -163,24 +171,79 @@ pub enum Change {
         lasts: Duration,
     },
     People(PeopleChange),
+    Write(Box<Write>),
+    Replace(Replacement),
+    MergeMasks(MaskMerge),
+    /// With no columns, the table has no key any more.
+    SetPrimaryKey {
+        table: String,
+        key: Vec<usize>,
+    },
+    Alter(Box<Alteration>),
+    /// Workers that have started. One that comes with another disk holds nothing.
+    Join(#[serde(with = "crate::zones::with_zones")] Vec<Worker>),
+    /// How many copies of each segment to aim for. Repair then makes or drops them.
+    SetCopies {
+        copies: u32,
+    },
+    Schema(SchemaChange),
+    ReplaceTable(Box<TableReplacement>),
+    /// Follows the undo with this mark, in a [`Self::Together`].
+    RestoreTombstones {
+        tombstones: Box<RestoredTombstones>,
+        mark: u64,
+    },
+    /// A whole entry, as a coordinator writes it. The stamp is taken off before the rules or a snapshot see it.
+    Stamped(Stamp, Box<Self>),
+    Revert(Box<Revert>),
+    ForgetVersions(Forgetting),
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
 pub const NO_TABLE: u64 = 0;
 
 impl Change {
+    /// One entry for these parts.
+    pub fn together(parts: Vec<Self>) -> Self {
+        <[_; 1]>::try_from(parts).map_or_else(Self::Together, |[single]| single)
+    }
+
     /// What it is made of, in order.
-    pub(crate) fn parts(&self) -> &[Self] {
+    pub fn parts(&self) -> &[Self] {
         match self {
             Self::Together(parts) => parts,
             single => std::slice::from_ref(single),
         }
     }
 
+    pub(crate) fn unstamped(&self) -> &Self {
+        if let Self::Stamped(_, change) = self { change } else { self }
+    }
+
     /// The same change, as it would be written today.
     pub(crate) fn updated(self) -> Self {
-        let Self::FormerCorrect { correction, begun, added } = self else { return self };
-        Self::Correct { correction, begun, added, remembered_files: OrdMap::new(), rewrite: Some(Vec::new()) }
+        match self {
+            Self::FormerCorrect { correction, begun, added } => Self::Correct {
+                correction,
+                begun,
+                added,
+                remembered_files: OrdMap::new(),
+                rewrite: Some(Vec::new()),
+            },
+            Self::FormerReplace { table_id, begun, removed, added } => {
+                let removed = removed.into_iter().map(SegmentVersion::whole).collect();
+                Self::Replace(Replacement {
+                    table_id,
+                    schema: None,
+                    begun,
+                    removed,
+                    added,
+                    masks: Vec::new(),
+                })
+            }
+            Self::FormerJoin(workers) => Self::Join(workers),
+            current => current,
+        }
     }
 }
 
@@ -193,12 +256,20 @@ pub struct Definition {
 }
 
 impl Definition {
+    /// A new table, with this primary key. Rows are found by their shard key, so that is the key's first column, unless another was chosen.
+    pub fn keyed_by(&self, key: &[usize]) -> Result<Self> {
+        require_fit_key(&self.schema, key)?;
+        let (schema, shard_key) =
+            (with_primary_key(&self.schema, key), self.shard_key.or(key.first().copied()));
+        Ok(Self { schema, shard_key, ..self.clone() })
+    }
+
     pub fn require_fit_time_column(&self) -> Result<()> {
         let field = self.time_column.map(|column| self.schema.field(column));
         let unfit = field.filter(|it| !(it.data_type().is_temporal() || it.data_type().is_integer()));
         let Some((name, data_type)) = unfit.map(|it| (it.name(), it.data_type())) else { return Ok(()) };
         let message = format!("the time column {name} is {data_type}; use a date, timestamp or integer");
-        Err(Error::user("bad_schema", message))
+        Err(Error::user(Code::BadSchema, message))
     }
 }
 
@@ -240,48 +311,71 @@ impl Snapshot {
 
     /// Makes a change within this version.
     pub fn amend(&mut self, change: &Change) {
+        let may_rename_or_drop = !matches!(
+            change,
+            Change::Together(_)
+                | Change::Load { .. }
+                | Change::Write(_)
+                | Change::Holders { .. }
+                | Change::Revert(_)
+        );
+        let before = may_rename_or_drop.then(|| self.tables.clone());
+        self.take_effect(change);
+        before.inspect(|before| self.move_tombstones(before));
+    }
+
+    fn take_effect(&mut self, change: &Change) {
         match change {
             Change::Together(parts) => parts.iter().for_each(|part| self.amend(part)),
             Change::CreateReserved { id, table } => {
                 self.tables.insert(table.name.clone(), Arc::new(Table::new(*id, table.clone())));
             }
             Change::Reckon { table_id, reckoning } => {
-                drop(self.reckonings.insert(*table_id, reckoning.clone()))
+                self.reckonings.insert(*table_id, reckoning.clone());
             }
             Change::People(change) => self.people.apply(change.clone()),
             Change::Found { partitions, copies, .. } => {
                 (self.partitions, self.copies) = (*partitions, *copies)
             }
             Change::CreateTable(table) => self.append(table, Vec::new(), &Provenance::default()),
-            Change::DropTable { name } => {
-                if let Some(table) = self.tables.remove(name) {
-                    self.reckonings.remove(&table.id);
-                }
-                self.restart_projections_of(name);
-            }
+            Change::DropTable { name } => drop(self.drop_table(name)),
+            Change::Schema(change) => self.change_schema(change),
+            Change::ReplaceTable(replacement) => self.replace_table(replacement),
             Change::Load { table, segments, provenance, refreshes, .. } => {
                 self.append(table, self.stored(segments), provenance);
                 refreshes.iter().for_each(|refresh| self.refresh(refresh));
             }
+            Change::Stamped(_, change) => self.amend(change),
+            Change::Revert(revert) => self.revert(revert),
+            Change::ForgetVersions(forgetting) => self.past.forget(forgetting),
             Change::Projection(change) => self.change_projection(change),
             Change::Publish(publication) => self.publish(publication),
             Change::Correct { correction, added, remembered_files, .. } => {
                 self.correct(correction, self.stored(added), remembered_files)
             }
-            Change::FormerCorrect { correction, added, .. } => {
-                self.correct(correction, self.stored(added), &OrdMap::new())
+            Change::RestoreTombstones { tombstones, mark } => self.restore_tombstones(tombstones, *mark),
+            Change::FormerCorrect { .. } | Change::FormerReplace { .. } | Change::FormerJoin(_) => {
+                unreachable!("it has been updated")
             }
             Change::Retain { table, retention } => {
                 if let Some(table) = self.tables.get_mut(table) {
                     Arc::make_mut(table).retention.clone_from(retention);
                 }
             }
+            Change::SetPrimaryKey { table, key } => {
+                if let Some(table) = self.tables.get_mut(table).map(Arc::make_mut) {
+                    table.schema = with_primary_key(&table.schema, key);
+                }
+            }
             Change::CreateView { name, view, .. } => {
                 drop(Arc::make_mut(&mut self.views).insert(name.clone(), view.clone()))
             }
             Change::DropView { name } => drop(Arc::make_mut(&mut self.views).remove(name)),
-            Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),
+            Change::Write(write) => self.write(write),
+            Change::Replace(replacement) => self.replace(replacement),
+            Change::MergeMasks(merge) => self.merge_masks(merge),
             Change::Holders { changes, .. } => self.change_holders(changes),
+            Change::Alter(alteration) => self.alter(alteration),
             Change::Receipts { .. } | Change::Precedence { .. } => {}
             Change::ProposeReplicas(set) => {
                 Arc::make_mut(&mut self.replicas).proposal =
@@ -307,11 +401,18 @@ impl Snapshot {
                 self.partitions = *partitions;
                 self.place();
             }
+            Change::SetCopies { copies } => {
+                self.copies = *copies;
+                self.place();
+            }
             Change::Remove { worker } => drop(Arc::make_mut(&mut self.workers).remove(worker)),
             Change::Coordinator { name, address } => {
                 Arc::make_mut(&mut self.coordinators).insert(name.clone(), address.clone());
             }
-            Change::Access(change) => Arc::make_mut(&mut self.access).apply(change),
+            Change::Access(change) => {
+                change.shuts_out().inspect(|login| self.people.count_shut_out(login));
+                Arc::make_mut(&mut self.access).apply(change)
+            }
             Change::CoordinatorGone { name } => drop(Arc::make_mut(&mut self.coordinators).remove(name)),
         }
     }
@@ -320,24 +421,16 @@ impl Snapshot {
         self.mark_pending(&definition.name, &Vec::from_iter(segments.iter().map(|stored| stored.info.id)));
         let new = || Arc::new(Table::new(self.version, definition.clone()));
         let table = Arc::make_mut(self.tables.entry(definition.name.clone()).or_insert_with(new));
-        table.append(segments);
+        table.append(table.in_own_columns(&definition.schema, segments));
         Arc::make_mut(&mut table.provenance).add(load);
     }
 
-    fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {
-        let added = self.stored(added);
-        if let Some(table) = self.table_mut(|table| table.is(table_id, removed)) {
-            removed.iter().for_each(|&id| table.segments.remove(id));
-            table.add(added);
-        }
+    pub fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
+        segments.iter().map(|placed| Arc::new(self.stored_one(placed))).collect()
     }
 
-    pub fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
-        let stored = |placed: &Placed| Stored {
-            info: placed.info.clone(),
-            holders: self.standing(&placed.copies).map(|worker| worker.name.clone()).collect(),
-        };
-        segments.iter().map(stored).map(Arc::new).collect()
+    pub(crate) fn stored_one(&self, Placed { info, copies }: &Placed) -> Stored {
+        Stored::new(info.clone(), self.standing(copies).map(|worker| worker.name.clone()).collect())
     }
 
     fn change_holders(&mut self, changes: &[HolderChange]) {
@@ -382,13 +475,13 @@ impl Snapshot {
     }
 
     fn set_holders(&mut self, id: SegmentId, holders: Vec<String>) {
-        if let Some(table) = self.table_mut(|table| table.segments.get(id).is_some()) {
+        if let Some(table) = self.table_mut(|table| table.segments.file(id).is_some()) {
             table.segments.set_holders(id, holders);
         }
     }
 
     /// A table, or the rows of a projection.
-    fn table_mut(&mut self, is_wanted: impl Fn(&Table) -> bool) -> Option<&mut Table> {
+    pub(crate) fn table_mut(&mut self, is_wanted: impl Fn(&Table) -> bool) -> Option<&mut Table> {
         if let Some(name) = self.tables.values().find(|table| is_wanted(table)).map(|it| it.name.clone()) {
             return self.tables.get_mut(&name).map(Arc::make_mut);
         }

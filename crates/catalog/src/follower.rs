@@ -9,7 +9,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -92,7 +92,7 @@ impl Replica {
             if tail.end < after || self.has_another_entry(after, &tail).await? {
                 let message = "the catalog has lost changes that this coordinator saw; restart every \
                                coordinator, and it will catch up from the workers";
-                self.renounced.get_or_init(|| Error::transient("catalog_rolled_back", message));
+                self.renounced.get_or_init(|| Error::transient(Code::CatalogRolledBack, message));
             }
             if let Some(error) = self.renounced.get() {
                 return Err(error.clone());
@@ -106,7 +106,7 @@ impl Replica {
                 version if version >= end => return Ok(()),
                 version if version == after => {
                     let message = format!("the catalog has no entry after {after}");
-                    return Err(Error::transient("corrupt_catalog", message));
+                    return Err(Error::transient(Code::CorruptCatalog, message));
                 }
                 _ => {}
             }

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::SegmentId;
 use imbl::{HashMap, OrdMap, Vector};
 use serde::de::DeserializeOwned;
@@ -21,12 +21,13 @@ use crate::log::Tail;
 use crate::mirror::Lineage;
 use crate::precedence::Precedence;
 use crate::{
-    Change, Definition, Projection, ProjectionChange, QUERY_HISTORY, Revision, Snapshot, Stored, Swap,
+    Change, Definition, MaskMerge, Projection, ProjectionChange, QUERY_HISTORY, Replacement, Revision,
+    SchemaChange, Snapshot, Stored, Swap, Table, tombstones_owner,
 };
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 17;
-/// Later formats have only added kinds of entry, and fields at the end of a checkpoint, so this one is still read.
+const FORMAT: u32 = 18;
+/// Later formats have only added kinds of entry, fields at the end of a checkpoint and its compression, so this one is still read.
 const OLDEST_FORMAT: u32 = 13;
 
 #[derive(Serialize, Deserialize)]
@@ -212,11 +213,11 @@ impl History {
         self.departed.contains_key(id) || self.latest().segment(*id).is_some()
     }
 
-    /// The segments that have left a table which still exists. Each is with that table, and the last version before it left.
+    /// The segments and mask files that have left a table which still exists. Each is with that table, and the last version before it left.
     pub fn departed(
         &self,
         is_wanted: impl Fn(&SegmentId) -> bool,
-    ) -> impl Iterator<Item = (&Arc<Stored>, &crate::Table, u64)> {
+    ) -> impl Iterator<Item = (&Arc<Stored>, &Table, u64)> {
         let tables: HashMap<_, _> = self.latest().tables.values().map(|table| (table.id, &**table)).collect();
         self.departed.iter().filter(move |(id, _)| is_wanted(id)).filter_map(move |(&id, &last)| {
             let mut then = self.version(last)?.snapshot.tables.values();
@@ -224,8 +225,9 @@ impl History {
                 let (table, stored) = self.version(last + 1)?.passing.iter().find(|it| it.1.info.id == id)?;
                 Some((*table, stored))
             };
-            let (table, stored) = then.find_map(|it| Some((it.id, it.segments.get(id)?))).or_else(passing)?;
-            Some((stored, *tables.get(&table).filter(|it| it.segments.get(id).is_none())?, last))
+            let (table, stored) =
+                then.find_map(|it| Some((it.id, it.segments.file(id)?))).or_else(passing)?;
+            Some((stored, *tables.get(&table).filter(|it| it.segments.file(id).is_none())?, last))
         })
     }
 
@@ -246,7 +248,7 @@ impl History {
     }
 
     /// `None` for a version that is too old, or not yet known.
-    pub(crate) fn at(&self, version: u64) -> Option<Arc<Snapshot>> {
+    pub fn at(&self, version: u64) -> Option<Arc<Snapshot>> {
         self.version(version).map(|version| version.snapshot.clone())
     }
 
@@ -321,7 +323,7 @@ impl History {
         let message = format!(
             "load {load_id} went into {table}, which is now {now}; it was not loaded again; {advice}"
         );
-        Err(Error::user("table_changed", message))
+        Err(Error::user(Code::TableChanged, message))
     }
 
     /// An undo frees a load's id, and a renaming or a drop takes it away from the table's name. A slow attempt at that very
@@ -332,13 +334,13 @@ impl History {
             let message = format!(
                 "load {load_id} went into {table}, which has since been dropped or renamed; it was not loaded again"
             );
-            return Err(Error::user("table_changed", message));
+            return Err(Error::user(Code::TableChanged, message));
         }
         let undoes =
             |it: &Arc<Revision>| Some(it.table_id) == table_id && it.undone_load.as_deref() == Some(load_id);
         if self.after(since).flat_map(|version| &version.revisions).any(undoes) {
             let message = format!("load {load_id} was undone while this attempt at it was under way");
-            return Err(Error::user("load_undone", message));
+            return Err(Error::user(Code::LoadUndone, message));
         }
         Ok(())
     }
@@ -349,8 +351,11 @@ impl History {
     }
 
     pub fn receipt(&self, table: &str, load_id: &str) -> Option<Receipt> {
-        let key = (self.latest().tables.get(table)?.id, xxh3_128(load_id.as_bytes()));
-        self.lasting.receipts.get(&key).copied()
+        self.receipt_in(self.latest().tables.get(table)?.id, load_id)
+    }
+
+    pub(crate) fn receipt_in(&self, table_id: u64, load_id: &str) -> Option<Receipt> {
+        self.lasting.receipts.get(&(table_id, xxh3_128(load_id.as_bytes()))).copied()
     }
 
     /// Those of the query history outlast its table, or a copy of a file that turns up late would bring dropped rows back.
@@ -370,6 +375,7 @@ impl History {
     pub fn is_as_made(&self, table_id: u64) -> bool {
         let mut receipts = self.lasting.receipts.range((table_id, 0)..=(table_id, u128::MAX));
         receipts.all(|(_, receipt)| receipt.version <= table_id)
+            && self.latest().past.of(table_id).is_none_or(|it| it.former_ids().is_empty())
             && self.lasting.former.range((table_id, table_id + 1)..=(table_id, u64::MAX)).next().is_none()
     }
 
@@ -398,7 +404,11 @@ impl History {
     }
 
     fn push(&mut self, entry: Entry) {
-        let entry = Entry { change: entry.change.updated(), ..entry };
+        let (stamp, change) = match entry.change {
+            Change::Stamped(stamp, change) => (Some(stamp), *change),
+            unstamped => (None, unstamped),
+        };
+        let entry = Entry { change: change.updated(), ..entry };
         let before = self.latest().clone();
         let version = before.version + 1;
         if matches!(entry.change, Change::Found { .. } | Change::Coordinator { .. }) {
@@ -408,20 +418,31 @@ impl History {
         let next = Arc::new(Snapshot { version, ..Snapshot::clone(&before) });
         let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(next) };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
+        Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp);
+        if entry.change.parts().iter().any(may_end_a_table)
+            || made.snapshot.tables.len() < before.tables.len()
+            || made.snapshot.past.tables() < before.past.tables()
+        {
+            self.forget_receipts(&made.snapshot);
+        }
         made.passing.retain(|(_, stored)| self.departed.get(&stored.info.id) == Some(&(version - 1)));
         made.passing.shrink_to_fit();
         self.versions.push_back(made);
     }
 
-    /// For checking the next part of a [`Change::Together`]. Its tables keep their marks, as a correction's basis needs.
+    /// For checking the next part of a [`Change::Together`]. A load or a new column leaves its table's mark as it was, since a
+    /// correction's basis and a check of keys name the mark from before all the parts.
     pub(crate) fn suppose(&mut self, part: &Change) {
         let now = Arc::make_mut(&mut self.versions.back_mut().expect("a history is never empty").snapshot);
         let before = now.tables.clone();
         now.amend(part);
-        if let Change::Load { table, .. } = part
-            && let Some(old) = before.get(&table.name)
-        {
-            Arc::make_mut(&mut now.tables[&table.name]).last_loads = old.last_loads;
+        let name = match part {
+            Change::Load { table, .. } => &table.name,
+            Change::Alter(alteration) if alteration.only_adds_columns() => &alteration.table.name,
+            _ => return,
+        };
+        if let Some(old) = before.get(name) {
+            Arc::make_mut(&mut now.tables[name]).last_loads = old.last_loads;
         }
     }
 
@@ -436,12 +457,19 @@ impl History {
             Change::Found { cluster, secret, .. } => {
                 (self.lasting.cluster, self.lasting.secret) = (*cluster, *secret)
             }
-            Change::DropTable { name } => {
-                let segments = before.tables.get(name).into_iter().flat_map(|table| table.segments.iter());
+            Change::DropTable { .. }
+            | Change::ReplaceTable(_)
+            | Change::Revert(_)
+            | Change::Schema(SchemaChange::Drop { .. }) => {
+                let is_dropped = |old: &&Arc<Table>| tables.get(&old.name).is_none_or(|new| new.id != old.id);
+                let segments = before.tables.values().filter(is_dropped).flat_map(|it| it.segments.files());
                 self.departed.extend(segments.map(|stored| (stored.info.id, last)));
             }
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
                 self.lasting.receipts.remove(&(correction.table_id, xxh3_128(id.as_bytes())));
+            }
+            Change::Alter(it) if it.table.schema != it.becomes.schema => {
+                self.lasting.remember(it.table_id, *version, it.table.clone())
             }
             Change::Receipts { load_id, receipts, former } => {
                 self.lasting.restore(awaiting(load_id), *version, receipts, former)
@@ -463,14 +491,13 @@ impl History {
         {
             self.lasting.copy_receipts(former.id, FORMER_HISTORIES);
         }
-        if matches!(change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
-            // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
-            let stays = |id| id > *version || tables.values().any(|table| table.id == id);
-            self.lasting.retain_former(|id, _| stays(id));
-            self.lasting.retain_receipts(|id, _| stays(id));
+        if let Change::Revert(revert) = change {
+            self.lasting.hand_over(revert.to.table_id, *version);
         }
         let swap = Swap::in_change(change).map(Arc::new);
         self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, last)));
+        self.departed.extend(left_with_tombstones(&before, &snapshot).map(|id| (id, last)));
+        self.departed.extend(left_by_masks(&before, &snapshot, change).map(|id| (id, last)));
         self.departed.extend(left_projections(&before, &snapshot, change).map(|id| (id, last)));
         if let Some(revision) = Revision::in_change(change, &before, &snapshot) {
             let table = tables.values().find(|table| table.id == revision.table_id);
@@ -482,17 +509,39 @@ impl History {
         (made.snapshot, made.swap) = (Arc::new(snapshot), swap.or(made.swap.take()));
     }
 
+    /// Those of the tables that are gone, and cannot be undropped.
+    fn forget_receipts(&mut self, now: &Snapshot) {
+        // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
+        let stays =
+            |id| id > now.version || now.past.of(id).is_some() || now.tables.values().any(|it| it.id == id);
+        self.lasting.retain_former(|id, _| stays(id));
+        self.lasting.retain_receipts(|id, _| stays(id));
+    }
+
     /// The table, the id and the receipt of the load that the next change makes, if it makes one.
     fn load_in<'a>(&self, change: &'a Change) -> Option<(&'a String, &'a String, Receipt)> {
         let version = self.latest().version + 1;
         let publication = match change {
             Change::Load { table, load_id, segments, provenance, .. } => {
-                let rows = segments.iter().map(|placed| placed.info.rows).sum();
+                let rows = segments.iter().map(|placed| placed.info.stored_rows).sum();
                 return Some((
                     &table.name,
                     load_id.as_ref()?,
                     Receipt { rows, version, digest: provenance.digest },
                 ));
+            }
+            Change::ReplaceTable(it) => {
+                let rows = it.segments.iter().map(|placed| placed.info.stored_rows).sum();
+                return Some((&it.table.name, it.load_id.as_ref()?, Receipt { rows, version, digest: 0 }));
+            }
+            Change::Revert(revert) => {
+                let (id, digest) = revert.id.as_ref()?;
+                return Some((&revert.name, id, Receipt { rows: 0, version, digest: *digest }));
+            }
+            Change::Write(write) if let Some(publication) = &write.publication => publication,
+            Change::Write(write) => {
+                let receipt = Receipt { rows: write.receipt_rows, version, digest: write.provenance.digest };
+                return Some((&write.table.name, write.id.as_ref()?, receipt));
             }
             Change::Publish(publication) => publication,
             Change::Correct { correction, .. } => correction.publication.as_ref()?,
@@ -561,6 +610,42 @@ impl History {
     }
 }
 
+fn may_end_a_table(change: &Change) -> bool {
+    use Change::{Correct, DropTable, Publish, ReplaceTable, Revert};
+    matches!(change, Correct { .. } | DropTable { .. } | Publish(_) | ReplaceTable(_) | Revert(_))
+}
+
+/// The files of the tombstones that a change has dropped.
+fn left_with_tombstones<'a>(before: &'a Snapshot, after: &'a Snapshot) -> impl Iterator<Item = SegmentId> {
+    let tables = (after.tables.len() < before.tables.len()).then(|| before.tables.values());
+    let is_dropped = |table: &&Arc<Table>| {
+        tombstones_owner(&table.name).is_some() && after.tables.values().all(|it| it.id != table.id)
+    };
+    let dropped = tables.into_iter().flatten().filter(is_dropped);
+    dropped.flat_map(|table| table.segments.files()).map(|stored| stored.info.id)
+}
+
+/// The segments that a write has emptied, and the mask files that no segment lists any more.
+fn left_by_masks<'a>(
+    before: &'a Snapshot,
+    after: &'a Snapshot,
+    change: &'a Change,
+) -> impl Iterator<Item = SegmentId> + 'a {
+    let (table_id, masks, dropped) = match change {
+        Change::Write(write) => (Some(write.table_id), &write.masks[..], &write.dropped[..]),
+        Change::Replace(Replacement { table_id, .. }) | Change::MergeMasks(MaskMerge { table_id, .. }) => {
+            (Some(*table_id), &[][..], &[][..])
+        }
+        Change::Correct { correction, .. } => (Some(correction.table_id), &[][..], &[][..]),
+        _ => (None, &[][..], &[][..]),
+    };
+    let table = before.tables.values().filter(move |table| Some(table.id) == table_id);
+    let files = table.flat_map(|table| table.segments.mask_files()).map(|file| file.info.id);
+    let masked = masks.iter().flat_map(|mask| &mask.segments).map(|(id, _)| *id);
+    let touched = files.chain(masked).chain(dropped.iter().copied());
+    touched.filter(|&id| after.segment(id).is_none() && before.segment(id).is_some())
+}
+
 /// The segments that a change has taken from projections, other than by compaction.
 fn left_projections<'a>(
     before: &'a Snapshot,
@@ -573,6 +658,7 @@ fn left_projections<'a>(
         Change::Correct { correction, .. } => {
             correction.deletions.iter().flat_map(|it| &it.removed).collect()
         }
+        Change::Write(write) => write.deletions.iter().flat_map(|it| &it.removed).collect(),
         _ => Vec::new(),
     };
     let is_emptied = |old: &&Arc<Projection>| {
@@ -598,32 +684,72 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 }
 
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
-    let Snapshot { replicas, stashed_history, reckonings, people, .. } = snapshot;
-    encode(&(snapshot, lasting, replicas, stashed_history, reckonings, people))
+    let Snapshot { replicas, stashed_history, reckonings, people, access, past, .. } = snapshot;
+    let since_18 = (snapshot.saved_masks(), &access.writers, snapshot.saved_zones(), &access.schemas);
+    compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past))
+}
+
+/// A record whose value is in a zstd frame, as a checkpoint's is from format 18. Neighbouring segments have like statistics.
+fn compressed(value: &impl Serialize) -> Result<Vec<u8>> {
+    let plain = postcard::to_stdvec(value).map_err(Error::bug)?;
+    let frame = zstd::bulk::compress(&plain, zstd::DEFAULT_COMPRESSION_LEVEL)?;
+    let length = plain.len();
+    drop(plain);
+    encode(&(length, serde_bytes::Bytes::new(&frame)))
+}
+
+fn decompressed(mut body: &[u8]) -> Result<Vec<u8>> {
+    let length = take(&mut body)?;
+    Ok(zstd::bulk::decompress(postcard::from_bytes(body).map_err(Error::bug)?, length)?)
 }
 
 fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
-    let (snapshot, lasting, replicas, stashed_history);
-    let (mut reckonings, mut people) = Default::default();
-    match record.first_chunk().map(|format| u32::from_le_bytes(*format)) {
-        Some(..15) => return decode(record),
-        Some(15) => (snapshot, lasting, replicas, stashed_history) = decode(record)?,
-        Some(16) => (snapshot, lasting, replicas, stashed_history, reckonings) = decode(record)?,
-        _ => (snapshot, lasting, replicas, stashed_history, reckonings, people) = decode(record)?,
+    let (body, format) = (verified(record)?, format_of(record));
+    let plain = (format >= 18).then(|| decompressed(body)).transpose()?;
+    let mut rest = plain.as_deref().unwrap_or(body);
+    let (mut snapshot, lasting): (Snapshot, _) = take(&mut rest)?;
+    if format >= 15 {
+        (snapshot.replicas, snapshot.stashed_history) = take(&mut rest)?;
     }
-    Ok((Snapshot { replicas, stashed_history, reckonings, people, ..snapshot }, lasting))
+    if format >= 16 {
+        snapshot.reckonings = take(&mut rest)?;
+    }
+    if format >= 17 {
+        snapshot.people = take(&mut rest)?;
+    }
+    if format >= 18 {
+        snapshot.restore_masks(take(&mut rest)?)?;
+        Arc::make_mut(&mut snapshot.access).writers = take(&mut rest)?;
+        snapshot.restore_zones(take(&mut rest)?);
+        Arc::make_mut(&mut snapshot.access).schemas = take(&mut rest)?;
+    }
+    if format >= 18 && !rest.is_empty() {
+        snapshot.restore_past(take(&mut rest)?);
+    }
+    Ok((snapshot, lasting))
+}
+
+fn format_of(record: &[u8]) -> u32 {
+    record.first_chunk().map_or(0, |it| u32::from_le_bytes(*it))
+}
+
+/// Decodes the next value of a record, and leaves the rest.
+fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<T> {
+    let (value, after) = postcard::take_from_bytes(rest).map_err(Error::bug)?;
+    *rest = after;
+    Ok(value)
 }
 
 /// The record's value, still encoded.
 pub(crate) fn verified(record: &[u8]) -> Result<&[u8]> {
-    let corrupt = || Error::transient("corrupt_catalog", "a record of the catalog is damaged");
+    let corrupt = || Error::transient(Code::CorruptCatalog, "a record of the catalog is damaged");
     let (format, rest) = record.split_first_chunk().ok_or_else(corrupt)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(corrupt)?;
     match u32::from_le_bytes(*format) {
         OLDEST_FORMAT..=FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => Ok(body),
         OLDEST_FORMAT..=FORMAT => Err(corrupt()),
         other => Err(Error::user(
-            "format_mismatch",
+            Code::FormatMismatch,
             format!(
                 "the catalog is in format {other} and this Ballpark reads {FORMAT}; run the release that wrote it"
             ),

@@ -10,7 +10,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::replace_file;
 use serde::{Deserialize, Serialize};
 
@@ -187,11 +187,11 @@ impl Mirror {
             return Ok(open);
         }
         match self.read_whole().await {
-            Err(error) if error.code == "corrupt_catalog" => {
+            Err(error) if error.code == Code::CorruptCatalog => {
                 self.remove().await?;
                 self.read_whole().await
             }
-            Err(error) if error.code == "format_mismatch" => {
+            Err(error) if error.code == Code::FormatMismatch => {
                 let put_aside = |dir: &Path| {
                     let mut aside = dir.with_extension("other-format");
                     while aside.exists() {
@@ -217,7 +217,7 @@ impl Mirror {
             let tail = read_verified(&log, end).await?;
             let read = tail.entries.last().map_or(end.max(tail.oldest), |(last, _)| *last);
             if (read == end && read < tail.end) || (read > 0 && lineage.0.is_empty()) {
-                return Err(Error::transient("corrupt_catalog", "a file of the mirror is missing"));
+                return Err(Error::transient(Code::CorruptCatalog, "a file of the mirror is missing"));
             }
             if read == end {
                 return Ok(Open { log, lineage, reach: Reach { oldest: tail.oldest, end } });
@@ -251,5 +251,5 @@ async fn read_verified(log: &Embedded, after: u64) -> Result<Tail> {
 pub(crate) fn forked() -> Error {
     let message = "the catalog was rolled back and then written to, so it lacks changes that a worker has; put \
                    back its newest data, or give them up by starting every coordinator with --trust-catalog";
-    Error::transient("catalog_forked", message)
+    Error::transient(Code::CatalogForked, message)
 }

@@ -32,6 +32,8 @@ pub(crate) struct Partition {
 pub struct SegmentList {
     segments: Vec<Arc<Stored>>,
     memo: Memo,
+    /// What depends on the segments' files alone. It outlasts a change of their masks or their holders.
+    of_files: Arc<Memo>,
 }
 
 /// By type and column.
@@ -66,7 +68,7 @@ impl Partition {
     pub fn summary<S: Summary>(&self, column: usize) -> S {
         let of = |list: &Arc<SegmentList>| {
             let each = list.segments.iter().map(|stored| S::of(&stored.info, column));
-            S::clone(&list.remembered(column, || each.fold(S::default(), S::and)))
+            S::clone(&list.of_files.get_or(column, || each.fold(S::default(), S::and)))
         };
         self.lists().map(of).fold(S::default(), S::and)
     }
@@ -79,11 +81,14 @@ impl Partition {
         }
     }
 
-    /// Puts `new` in the place of `old`, or else nothing.
+    /// Puts another entry of the same file in the place of `old`, or else nothing.
     pub fn replace(&mut self, old: &Arc<Stored>, new: Option<Arc<Stored>>) {
         for list in [&mut self.recent, &mut self.settled] {
             if let Some(at) = list.segments.iter().position(|stored| Arc::ptr_eq(stored, old)) {
-                return drop(SegmentList::edit(list).splice(at..=at, new));
+                return match new {
+                    Some(new) => SegmentList::own(list).segments[at] = new,
+                    None => drop(SegmentList::edit(list).remove(at)),
+                };
             }
         }
     }
@@ -112,11 +117,13 @@ impl SegmentList {
         })
     }
 
-    /// Of these stretches of it.
+    /// The live rows of these stretches of it.
     pub fn rows(&self, stretches: &[Range<usize>]) -> u64 {
         let before = self.remembered(0, || {
             let mut before = vec![0];
-            self.segments.iter().for_each(|stored| before.push(before[before.len() - 1] + stored.info.rows));
+            self.segments
+                .iter()
+                .for_each(|stored| before.push(before[before.len() - 1] + stored.live_rows()));
             RowsBefore(before)
         });
         stretches.iter().map(|stretch| before.0[stretch.end] - before.0[stretch.start]).sum()
@@ -127,7 +134,7 @@ impl SegmentList {
         let mut kept = Vec::from_iter(Some(0..self.segments.len()));
         for (&column, &(low, high)) in wanted {
             let each = self.segments.iter().map(|stored| stored.info.columns.of(column).range);
-            let held = self.remembered(column, || each.collect::<Vec<_>>());
+            let held = self.of_files.get_or(column, || each.collect::<Vec<_>>());
             let meets = |&at: &usize| held[at].is_some_and(|(start, end)| start.max(low) <= end.min(high));
             for at in std::mem::take(&mut kept).into_iter().flatten().filter(meets) {
                 match kept.last_mut() {
@@ -139,13 +146,20 @@ impl SegmentList {
         kept
     }
 
-    /// Leaves older snapshots their own.
+    /// For adding or removing segments.
     fn edit(this: &mut Arc<Self>) -> &mut Vec<Arc<Stored>> {
-        if Arc::get_mut(this).is_none() {
-            *this = Arc::new(Self { segments: this.segments.clone(), memo: Memo::default() });
-        }
-        let list = Arc::get_mut(this).expect("nobody else has it");
-        list.memo.0.get_mut().clear();
+        let list = Self::own(this);
+        list.of_files = Arc::default();
         &mut list.segments
+    }
+
+    /// Leaves older snapshots their own list. Few queries will read those, so the history need not hold what earlier ones worked out.
+    fn own(this: &mut Arc<Self>) -> &mut Self {
+        this.memo.0.lock().clear();
+        if Arc::get_mut(this).is_none() {
+            let (segments, of_files) = (this.segments.clone(), this.of_files.clone());
+            *this = Arc::new(Self { segments, memo: Memo::default(), of_files });
+        }
+        Arc::get_mut(this).expect("nobody else has it")
     }
 }

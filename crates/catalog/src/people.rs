@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
 
 /// Stands for a token, a group or some flags. Workers' mirrors have it, and cannot tell what it is of.
 pub type Digest = [u8; 32];
@@ -13,7 +14,8 @@ pub struct People {
     pub terms: Option<Terms>,
     /// The last of each of the provider's users.
     pub sign_ins: OrdMap<String, SignIn>,
-    /// Tokens, and their groups and roles, each with the coordinators whose files have lost it. Also the groups that sign-ins have lost.
+    /// Tokens, and their groups and roles, each with the coordinators whose files have lost it. Also the groups that sign-ins have lost,
+    /// the sessions that the provider has refused to renew, and each time that a user was shut out.
     pub revoked_tokens: OrdMap<Digest, BTreeSet<String>>,
 }
 
@@ -48,6 +50,15 @@ impl People {
             && self.terms.map(|it| it.changes) == other.terms.map(|it| it.changes)
     }
 
+    /// How often the user of this [`login_name`](crate::login_name) has been shut out. A session ends for good at the next time.
+    pub fn times_shut_out(&self, login: &str) -> usize {
+        (0..).take_while(|&number| self.revoked_tokens.contains_key(&shut_out(login, number))).count()
+    }
+
+    pub(crate) fn count_shut_out(&mut self, login: &str) {
+        self.revoked_tokens.insert(shut_out(login, self.times_shut_out(login)), BTreeSet::new());
+    }
+
     pub(crate) fn apply(&mut self, change: PeopleChange) {
         match change {
             PeopleChange::Terms { digest, day } => {
@@ -65,4 +76,9 @@ impl People {
             }
         }
     }
+}
+
+/// Stands among the revocations for the time with this number at which a user was shut out.
+fn shut_out(login: &str, number: usize) -> Digest {
+    Sha256::digest(format!("shut out {number} {login}")).into()
 }

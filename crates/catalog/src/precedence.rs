@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use imbl::HashMap;
 
-use crate::{Change, History, Publication, Snapshot};
+use crate::{Change, History, Publication, Replacement, Snapshot};
 
 /// By table id, the mark of the correction that goes first, and until when.
 #[derive(Clone, Default)]
@@ -21,6 +21,7 @@ impl Precedence {
                 self.0.insert(*table_id, (*mark, Instant::now() + *lasts));
             }
             Change::Correct { correction, .. } => _ = self.0.remove(&correction.table_id),
+            Change::Write(write) => _ = self.0.remove(&write.table_id),
             _ => {}
         }
     }
@@ -32,7 +33,10 @@ impl Precedence {
             Change::Load { table, .. } | Change::Publish(Publication { table, .. }) => {
                 self.claim_on(now.tables.get(&table.name)?.id)
             }
-            Change::Replace { table_id, .. } | Change::Precedence { table_id, .. } => {
+            Change::ReplaceTable(it) => self.claim_on(now.tables.get(&it.table.name)?.id),
+            Change::Write(write) => self.claim_on(write.table_id),
+            Change::Alter(alteration) => self.claim_on(alteration.table_id),
+            Change::Replace(Replacement { table_id, .. }) | Change::Precedence { table_id, .. } => {
                 self.claim_on(*table_id)
             }
             Change::Correct { correction, .. } => self.claim_on(correction.table_id),
@@ -40,6 +44,7 @@ impl Precedence {
         });
         let own = change.parts().iter().find_map(|part| match part {
             Change::Correct { correction, .. } => Some(correction.mark),
+            Change::Write(write) => Some(write.mark),
             Change::Precedence { mark, .. } => Some(*mark),
             _ => None,
         });

@@ -15,7 +15,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::SegmentId;
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,17 @@ pub struct Deletion {
 }
 
 impl ProjectionDefinition {
+    /// All of a table, with each segment's rows in a random order.
+    pub fn dealt(table: String) -> Self {
+        Self { table, joins: Vec::new(), columns: Vec::new(), shard_key: None, cluster_by: None }
+    }
+
+    /// Such a projection stores nothing in the catalog, since workers [deal](ballpark_storage::Segment::dealt) the
+    /// table's own segments. So it is always current.
+    pub fn is_dealt(&self) -> bool {
+        self.columns.is_empty()
+    }
+
     /// The name of each source's table.
     pub fn sources(&self) -> impl Iterator<Item = &String> {
         std::iter::once(&self.table).chain(self.joins.iter().map(|join| &join.table))
@@ -145,7 +156,9 @@ impl ProjectionDefinition {
         let tables = self.sources().map(|table| snapshot.table(table)).collect::<Result<Vec<_>>>()?;
         let type_of = |source: usize, column: &str| match tables[source].schema.field_with_name(column) {
             Ok(field) => Ok(field.data_type().clone()),
-            Err(_) => Err(Error::user("unknown_column", format!("{} has no {column}", tables[source].name))),
+            Err(_) => {
+                Err(Error::user(Code::UnknownColumn, format!("{} has no {column}", tables[source].name)))
+            }
         };
         let mut types: Vec<_> =
             self.columns.iter().map(|(source, column)| type_of(*source, column)).collect::<Result<_>>()?;
@@ -177,16 +190,19 @@ impl Projection {
     ) -> Option<Self> {
         let stored = Arc::new(Table::new(snapshot.version, definition.stored(&name, snapshot).ok()?));
         let pending = |table: &String| {
-            let segments = snapshot.tables[table].segments.iter().filter(|_| broken_join.is_none());
+            let segments = snapshot.tables[table]
+                .segments
+                .iter()
+                .filter(|_| broken_join.is_none() && !definition.is_dealt());
             segments.map(|stored| stored.info.id).collect()
         };
         let pending = definition.sources().map(pending).collect();
         Some(Self { name, definition, reason, stored, pending, refreshed: snapshot.version, broken_join })
     }
 
-    /// Whether it has a row for each of its table's, though perhaps not yet with its partners.
+    /// Whether it stores a row for each of its table's, though perhaps not yet with its partners.
     pub fn has_all_rows(&self) -> bool {
-        self.broken_join.is_none() && self.pending[0].is_empty()
+        self.broken_join.is_none() && self.pending[0].is_empty() && !self.definition.is_dealt()
     }
 
     /// Whether it has just the rows that its sources do.
@@ -199,7 +215,7 @@ impl ProjectionChange {
     pub(crate) fn check(&self, now: &Snapshot) -> Result<()> {
         match self {
             Self::Create { name, .. } if now.projections.contains_key(name) => {
-                Err(Error::user("table_exists", format!("projection {name} already exists")))
+                Err(Error::user(Code::TableExists, format!("projection {name} already exists")))
             }
             Self::Create { name, definition, .. } => now.require_unused(&definition.stored(name, now)?.name),
             Self::Drop { name } => now.projection(name).map(drop),
@@ -218,13 +234,13 @@ impl Refresh {
         let are_pending =
             |(covered, pending): (&Vec<_>, &OrdSet<_>)| covered.iter().all(|id| pending.contains(id));
         let rows_of = |ids: &[SegmentId], table: &Table| {
-            ids.iter().map(|&id| Some(table.segments.get(id)?.info.rows)).sum::<Option<u64>>()
+            ids.iter().map(|&id| Some(table.segments.get(id)?.live_rows())).sum::<Option<u64>>()
         };
         let new = rows_of(&self.covered[0], now.table(&projection.definition.table)?);
         let rows = new.zip(rows_of(&self.removed, &projection.stored)).map(|(new, again)| new + again);
         let rows = rows.filter(|_| self.covered.iter().zip(&projection.pending).all(are_pending));
         let rows = rows.ok_or_else(|| conflict(&self.name))?;
-        if self.added.iter().map(|placed| placed.info.rows).sum::<u64>() != rows {
+        if self.added.iter().map(|placed| placed.info.stored_rows).sum::<u64>() != rows {
             return Err(Error::bug(format!("a refresh of {} does not have its {rows} rows", self.name)));
         }
         not_swept(now, self.begun)?;
@@ -258,14 +274,14 @@ impl Deletion {
 }
 
 fn conflict(name: &str) -> Error {
-    Error::transient("conflict", format!("projection {name} was changed meanwhile"))
+    Error::transient(Code::Conflict, format!("projection {name} was changed meanwhile"))
 }
 
 impl Snapshot {
     pub fn projection(&self, name: &str) -> Result<&Arc<Projection>> {
         self.projections.get(name).ok_or_else(|| {
             Error::user(
-                "unknown_table",
+                Code::UnknownTable,
                 format!("there is no projection {name}; SHOW PROJECTIONS lists them"),
             )
         })
@@ -277,34 +293,27 @@ impl Snapshot {
         reading.map(|projection| projection.name.clone()).collect()
     }
 
-    /// Whether its tables have just the rows that a projection of a `later` snapshot is of.
-    pub fn has_the_sources_of(&self, projection: &Projection, later: &Self) -> bool {
-        let rows =
-            |of: &Self, name: &String| of.tables.get(name).map(|it| (it.id, it.last_loads[0], it.rows()));
-        projection.definition.sources().all(|name| rows(self, name) == rows(later, name))
-    }
-
-    /// The same tables, and where they are still of those, the projections as they have become.
-    pub fn with_projections_of(&self, later: &Self) -> Self {
-        let mut projections = self.projections.clone();
-        let fitting = later.projections.values().filter(|it| self.has_the_sources_of(it, later));
-        projections.extend(fitting.map(|it| (it.name.clone(), it.clone())));
-        Self { projections, ..self.clone() }
-    }
-
-    /// For finding out which plan a query would have, and not for running it. `None` if no projection is behind.
-    pub fn as_if_caught_up(&self) -> Option<Self> {
-        let mut hoped = None;
-        for behind in self.projections.values().filter(|it| !it.is_current() && it.broken_join.is_none()) {
-            let projections = &mut hoped.get_or_insert_with(|| self.clone()).projections;
-            Arc::make_mut(&mut projections[&behind.name]).pending.fill(OrdSet::new());
-        }
-        hoped
-    }
-
-    /// Whether some projection has yet to take the segment in. It must not be compacted until then.
+    /// Whether some projection has yet to take the segment in. It is seldom compacted until then.
     pub fn is_pending(&self, segment: SegmentId) -> bool {
-        self.projections.values().flat_map(|it| &it.pending).any(|pending| pending.contains(&segment))
+        self.awaiting(segment).next().is_some()
+    }
+
+    /// Whether such a projection has taken others in. One that has not loses nothing by beginning again.
+    pub fn is_awaited_by_a_build(&self, segment: SegmentId) -> bool {
+        self.awaiting(segment).any(|projection| projection.refreshed != projection.stored.id)
+    }
+
+    fn awaiting(&self, segment: SegmentId) -> impl Iterator<Item = &Arc<Projection>> {
+        self.projections
+            .values()
+            .filter(move |it| it.pending.iter().any(|pending| pending.contains(&segment)))
+    }
+
+    /// After a compaction has taken these segments.
+    pub(crate) fn restart_projections_awaiting(&mut self, segments: &[SegmentId]) {
+        let names =
+            segments.iter().flat_map(|&id| self.awaiting(id)).map(|projection| projection.name.clone());
+        HashSet::<_>::from_iter(names).iter().for_each(|name| self.restart(name, None));
     }
 
     pub(crate) fn change_projection(&mut self, change: &ProjectionChange) {
@@ -343,7 +352,7 @@ impl Snapshot {
             let Projection { definition, pending, broken_join, .. } =
                 Arc::make_mut(&mut self.projections[&name]);
             for (source, pending) in definition.sources().zip(pending) {
-                if source == table && broken_join.is_none() {
+                if source == table && broken_join.is_none() && !definition.is_dealt() {
                     pending.extend(segments.iter().copied());
                 }
             }
@@ -373,6 +382,10 @@ impl Snapshot {
     }
 
     fn restart(&mut self, name: &str, broken_join: Option<usize>) {
+        let definition = self.projections.get(name).map(|it| &it.definition);
+        if definition.is_some_and(|it| it.is_dealt() && self.tables.contains_key(&it.table)) {
+            return;
+        }
         let Some(Projection { name, definition, reason, .. }) =
             self.projections.remove(name).map(Arc::unwrap_or_clone)
         else {

@@ -2,7 +2,7 @@
 //!
 //! Each kind of change leaves a share for those that matter more. So however often one is repeated, a table can still be dropped.
 
-use crate::{AccessChange, Change, ProjectionChange};
+use crate::{AccessChange, Change, ProjectionChange, SchemaChange, WriteGrant};
 
 /// The share that a load leaves.
 pub const ONLY_ADDS: f64 = 0.75;
@@ -15,14 +15,18 @@ impl Change {
     pub(crate) fn spare_room_to_leave(&self) -> f64 {
         match self {
             Self::Together(parts) => parts.iter().map(Self::spare_room_to_leave).fold(0.0, f64::max),
+            Self::Stamped(_, change) => change.spare_room_to_leave(),
             Self::Found { .. }
+            | Self::ForgetVersions(_)
             | Self::DropTable { .. }
             | Self::DropView { .. }
+            | Self::Schema(SchemaChange::Drop { .. })
             | Self::DropStashedHistory { .. }
             | Self::Projection(ProjectionChange::Drop { .. })
             // With no horizon it only reserves a table's id.
             | Self::Sweep { horizon: 1.. }
             | Self::Join(_)
+            | Self::FormerJoin(_)
             | Self::Retire { .. }
             | Self::Remove { .. }
             | Self::Coordinator { .. }
@@ -31,13 +35,41 @@ impl Change {
             | Self::AdoptReplicas { .. }
             | Self::People(_) => FREES_OR_KEEPS_GOING,
             Self::Holders { .. }
-            | Self::Access(AccessChange::Grant { may_read: false, .. })
+            | Self::Access(
+                AccessChange::Grant { may_read: false, .. }
+                | AccessChange::GrantWrites(WriteGrant { gives: false, .. })
+                | AccessChange::GrantCreate { gives: false, .. },
+            )
             | Self::Projection(ProjectionChange::Restart { .. })
+            | Self::SetCopies { .. }
             | Self::Retain { .. } => KEEPS_ROWS_SAFE,
-            Self::Correct { .. } | Self::Precedence { .. } | Self::Reckon { .. } | Self::Replace { .. } => {
-                MAY_FREE_SOME
-            }
-            _ => ONLY_ADDS,
+            // An upsert deletes rows too, but it is a load.
+            Self::Write(write) if write.rewrite.is_none() && !write.added.is_empty() => ONLY_ADDS,
+            Self::Write(_)
+            | Self::Correct { .. }
+            | Self::RestoreTombstones { .. }
+            | Self::Revert(_)
+            | Self::Alter(_)
+            | Self::Precedence { .. }
+            | Self::Reckon { .. }
+            | Self::Replace(_)
+            | Self::MergeMasks(_)
+            | Self::FormerCorrect { .. }
+            | Self::FormerReplace { .. } => MAY_FREE_SOME,
+            Self::CreateTable(_)
+            | Self::CreateReserved { .. }
+            | Self::ReplaceTable(_)
+            | Self::CreateView { .. }
+            | Self::SetPrimaryKey { .. }
+            | Self::Load { .. }
+            | Self::Publish(_)
+            | Self::Receipts { .. }
+            | Self::StashHistory { .. }
+            | Self::Sweep { .. }
+            | Self::Grow { .. }
+            | Self::Access(_)
+            | Self::Schema(_)
+            | Self::Projection(_) => ONLY_ADDS,
         }
     }
 }

@@ -4,7 +4,7 @@
 //! first *proposed*, and from then on every quorum must be one of both sets. It is *adopted* once the proposal is on
 //! such a quorum. The cluster's `witness` module explains why no acknowledged change can then be missed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -70,17 +70,34 @@ impl ReplicaSet {
 }
 
 impl Snapshot {
-    /// The replica set to aim for: workers that are fit and not retiring, on distinct hosts. Members keep their places.
+    /// The replica set to aim for: workers that are fit and not retiring, on distinct hosts, and taken from each zone in turn.
+    /// Members keep their places as far as that allows.
     pub fn wanted_replicas(&self, is_fit: impl Fn(&Worker) -> bool) -> ReplicaSet {
-        let mut candidates: Vec<_> =
-            self.placement.ranking(0, &self.workers).map(|worker| (is_fit(worker), worker)).collect();
-        candidates.sort_by_key(|(fit, worker)| (!fit, !self.replicas.has_member(&worker.name)));
+        let ranking = self.placement.ranking(0, self.copies as usize, &self.workers);
+        let mut candidates: Vec<_> = ranking.map(|worker| (is_fit(worker), 0, worker)).collect();
+        candidates.sort_by_key(|(fit, _, worker)| (!fit, !self.replicas.has_member(&worker.name)));
         let mut hosts = BTreeSet::new();
-        candidates.retain(|(_, worker)| hosts.insert(&worker.host));
-        if hosts.len() < MEMBERS_FROM_HOSTS {
+        candidates.retain(|(.., worker)| hosts.insert(&worker.host));
+        let mut zones = HashMap::new();
+        for (_, turn, worker) in &mut candidates {
+            *turn = *zones.entry(worker.failure_domain()).and_modify(|taken| *taken += 1).or_insert(1);
+        }
+        // A reader of all hosts can do without only one, so it could not bear the loss of a zone of two.
+        if hosts.len() < MEMBERS_FROM_HOSTS && !(FEWEST_MEMBERS..hosts.len()).contains(&zones.len()) {
             return ReplicaSet::AllHosts;
         }
-        let size = candidates.iter().filter(|(fit, _)| *fit).count().clamp(FEWEST_MEMBERS, MOST_MEMBERS);
-        ReplicaSet::Members(candidates.iter().take(size).map(|(_, worker)| worker.name.clone()).collect())
+        candidates.sort_by_key(|&(fit, turn, _)| (!fit, turn));
+        let turns: Vec<_> = candidates.iter().filter(|(fit, ..)| *fit).map(|&(_, turn, _)| turn).collect();
+        let members = candidates.iter().take(best_size(&turns));
+        ReplicaSet::Members(members.map(|(.., worker)| worker.name.clone()).collect())
     }
+}
+
+/// The largest set that has both its quorums without any one zone. Two zones allow no such set, but one that is halved
+/// between them keeps its write quorum. The first `n` fit candidates have `turns[n - 1]` members in their fullest zone.
+fn best_size(turns: &[usize]) -> usize {
+    let mut sizes = (FEWEST_MEMBERS..=turns.len().min(MOST_MEMBERS)).rev();
+    let keeps_both = sizes.clone().find(|&size| 2 * turns[size - 1] < size);
+    let best = keeps_both.or_else(|| sizes.find(|&size| 2 * turns[size - 1] == size));
+    best.unwrap_or(turns.len().clamp(FEWEST_MEMBERS, MOST_MEMBERS))
 }

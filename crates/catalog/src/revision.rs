@@ -3,13 +3,13 @@
 //! A long load goes part by part into a *staging table*, which is copied, repaired and compacted like any other. So an
 //! interruption costs one part. A [`Publication`] then moves all its segments to the real table at once.
 //!
-//! A [`Correction`] swaps segments for others that were built without some rows, or with other values. No segment is ever
-//! partly deleted, so whatever is known of a segment stays true.
+//! A [`Correction`] swaps segments for others that were built without some rows, or with other values. The segments that stay keep
+//! their masks.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::SegmentId;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::history::History;
 use crate::rules::{count_hosts, new_load, same_files};
-use crate::{Change, Definition, Deletion, Holder, Snapshot, Stored, Table};
+use crate::{Change, Definition, Deletion, Holder, Retention, Snapshot, Stored, Table};
 
 const STAGING: &str = " (loading ";
 
@@ -47,7 +47,7 @@ pub const MOST_NAME_BYTES: usize = 4096;
 pub fn require_table_name(name: &str) -> Result<()> {
     if is_staging(name) || ["", ".", ".."].contains(&name) || name.len() > MOST_NAME_BYTES {
         let rule = "of at most 4,096 bytes that is not `.` or `..`, and does not end in `(loading ...)`";
-        return Err(Error::user("bad_schema", format!("a table needs a name {rule}")));
+        return Err(Error::user(Code::BadSchema, format!("a table needs a name {rule}")));
     }
     Ok(())
 }
@@ -68,13 +68,15 @@ pub struct Publication {
     pub digest: u128,
     /// What the receipt has in its place. It also tells apart loads that replace different rows.
     pub identity: u128,
-    /// These four are as for a [`Load`](crate::Change::Load).
+    /// These five are as for a [`Load`](crate::Change::Load).
     pub table: Definition,
     pub table_id: Option<u64>,
     pub load_id: String,
     pub new_files_only: bool,
     #[serde(skip)]
     pub files_seen: Option<u64>,
+    #[serde(skip)]
+    pub keys_checked_at: Option<u64>,
     /// Who has just said that they keep each of its segments. Only the rules need it, so the log does without.
     #[serde(skip)]
     pub confirmed: HashMap<SegmentId, Vec<Holder>>,
@@ -100,7 +102,7 @@ pub struct Correction {
     pub deletions: Vec<Deletion>,
     /// The retention that it carries out, which the table must still have. Only the rules need it.
     #[serde(skip)]
-    pub retention: Option<String>,
+    pub retention: Option<Retention>,
     /// The same of the day that it counts back from.
     #[serde(skip)]
     pub counted_from: Option<i64>,
@@ -118,6 +120,7 @@ pub struct Revision {
     pub forgotten_files: Vec<String>,
     pub files: OrdMap<String, String>,
     pub undone_load: Option<String>,
+    pub drops_tombstones: bool,
     /// As in [`Change::Correct`].
     pub rewrite: Option<Vec<u8>>,
 }
@@ -147,6 +150,25 @@ impl Revision {
                 Some(Self { load_id: load_id.clone(), loaded, files: provenance.files.clone(), ..of(table)? })
             }
             Change::Publish(publication) => published(publication),
+            Change::Alter(alteration) => {
+                Some(Self { files: alteration.remembered_files.clone(), ..of(&alteration.becomes)? })
+            }
+            Change::Write(write) => {
+                let mut load = match &write.publication {
+                    Some(publication) => published(publication)?,
+                    None => Self {
+                        load_id: write.id.clone(),
+                        files: write.provenance.files.clone(),
+                        ..of(&write.table)?
+                    },
+                };
+                let brought = write.added.iter().filter(|_| write.rewrite.is_none());
+                load.loaded.extend(brought.map(|placed| placed.info.id));
+                let rewrite = write.rewrite.clone().or_else(|| write.deletes().then(Vec::new));
+                let (forgotten_files, drops_tombstones) =
+                    (write.forgotten_files.clone(), write.drops_tombstones);
+                Some(Self { forgotten_files, drops_tombstones, rewrite, ..load })
+            }
             Change::Correct { correction, remembered_files, rewrite, .. } => {
                 let load = match &correction.publication {
                     Some(publication) => published(publication)?,
@@ -173,14 +195,14 @@ pub struct Swap {
 impl Swap {
     pub(crate) fn in_change(change: &Change) -> Option<Self> {
         let (table_id, removed, added, has_same_rows) = match change {
-            Change::Replace { table_id, removed, added, .. } => (*table_id, removed, added, true),
+            Change::Replace(it) => (it.table_id, it.removed_ids(), &it.added, true),
             Change::Correct { correction, added, .. } => {
-                (correction.table_id, &correction.removed, added, false)
+                (correction.table_id, correction.removed.clone(), added, false)
             }
             _ => return None,
         };
         let added = added.iter().map(|placed| placed.info.id).collect();
-        Some(Self { table_id, removed: removed.clone(), added, has_same_rows })
+        Some(Self { table_id, removed, added, has_same_rows })
     }
 }
 
@@ -200,7 +222,7 @@ impl Provenance {
     pub(crate) fn must_be_new_to(&self, table: Option<&Arc<Table>>) -> Result<()> {
         match self.files.keys().find(|file| table.is_some_and(|it| it.provenance.files.contains_key(*file))) {
             Some(file) => {
-                Err(Error::user("repeated_file", format!("another command has just loaded {file}")))
+                Err(Error::user(Code::RepeatedFile, format!("another command has just loaded {file}")))
             }
             None => Ok(()),
         }
@@ -218,22 +240,21 @@ impl Publication {
         let now = history.latest();
         new_load(history, before, self.table_id, Some(&self.load_id))?;
         let staged = now.table(&self.staging)?;
-        if staged.provenance.digest != self.digest
-            || (Definition { name: self.table.name.clone(), ..staged.definition() }) != self.table
-        {
-            return Err(Error::user("table_changed", "the table changed during the load; run it again"));
+        if staged.provenance.digest != self.digest || !self.table.gives_ids_to(&staged.definition()) {
+            return Err(Error::user(Code::TableChanged, "the table changed during the load; run it again"));
         }
         if self.new_files_only && forgotten_files.is_empty() {
             staged.provenance.must_be_new_to(now.tables.get(&self.table.name))?;
         }
         same_files(now, &self.table.name, self.files_seen)?;
+        now.require_keys_checked(&self.table, self.keys_checked_at)?;
         let hosts = |stored: &Stored| {
             let confirmed = self.confirmed.get(&stored.info.id).map_or(&[][..], Vec::as_slice);
             count_hosts(now.standing(confirmed).filter(|worker| stored.holders.contains(&worker.name)))
         };
         if staged.segments.iter().any(|stored| hosts(stored) < now.hosts_needed()) {
             return Err(Error::transient(
-                "conflict",
+                Code::Conflict,
                 "some of its rows have been moved since their copies were confirmed",
             ));
         }
@@ -261,7 +282,7 @@ impl Correction {
 
     pub(crate) fn check(&self, history: &History) -> Result<()> {
         let now = history.latest();
-        let dropped = || Error::user("table_changed", "the table was dropped meanwhile");
+        let dropped = || Error::user(Code::TableChanged, "the table was dropped meanwhile");
         let table = now.tables.values().find(|table| table.id == self.table_id).ok_or_else(dropped)?;
         let removed: HashSet<_> = self.removed.iter().collect();
         let found = table.segments.iter().filter(|stored| removed.contains(&stored.info.id)).count();
@@ -271,7 +292,7 @@ impl Correction {
         let undone = self.undone_load.as_ref().and_then(|id| history.receipt(&table.name, id));
         let is_late = undone.is_some_and(|load| load.version <= history.oldest());
         if table.last_loads[0] != self.basis || found < removed.len() || has_lapsed || is_late {
-            return Err(Error::transient("conflict", format!("{} was changed meanwhile", table.name)));
+            return Err(Error::transient(Code::Conflict, format!("{} was changed meanwhile", table.name)));
         }
         let types =
             |of: &Definition| of.schema.fields().iter().map(|it| it.data_type().clone()).collect::<Vec<_>>();
@@ -300,7 +321,7 @@ impl Snapshot {
             (false, false) => return Ok(()),
             (is_table, _) => ["view", "table"][usize::from(is_table)],
         };
-        Err(Error::user("table_exists", format!("{kind} {name} already exists")))
+        Err(Error::user(Code::TableExists, format!("{kind} {name} already exists")))
     }
 
     pub(crate) fn publish(&mut self, publication: &Publication) {

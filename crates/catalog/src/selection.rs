@@ -41,6 +41,20 @@ impl Summary for Nulls {
     }
 }
 
+/// What a column would take if each row had a value of its own.
+#[derive(Clone, Default)]
+pub struct ValueBytes(pub f64);
+
+impl Summary for ValueBytes {
+    fn of(segment: &SegmentInfo, column: usize) -> Self {
+        Self(f64::from(segment.columns.of(column).value_bytes) * segment.stored_rows as f64)
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
 /// How many rows surely have the value of an earlier row of their segment. No hot key has many more.
 #[derive(Clone, Default)]
 pub struct Repeats(pub f64);
@@ -56,7 +70,8 @@ impl Summary for Repeats {
     fn of(segment: &SegmentInfo, column: usize) -> Self {
         let stats = segment.columns.of(column);
         Self(
-            (segment.rows.saturating_sub(stats.nulls) as f64 - Self::MARGIN * stats.distinct as f64).max(0.0),
+            (segment.stored_rows.saturating_sub(stats.nulls) as f64 - Self::MARGIN * stats.distinct as f64)
+                .max(0.0),
         )
     }
 
@@ -102,6 +117,7 @@ impl Selection {
         self.0.is_empty()
     }
 
+    /// Their live rows.
     pub fn rows(&self) -> u64 {
         rows(&self.0)
     }
@@ -114,9 +130,9 @@ impl Selection {
 
     /// The sum of something that is proportional to rows. Beyond `most` segments it is estimated, from a few
     /// partitions: each is a random part of the table.
-    pub fn estimated_sum(&self, most: usize, of: impl Fn(&SegmentInfo) -> f64) -> f64 {
+    pub fn estimated_sum(&self, most: usize, of: impl Fn(&Stored) -> f64) -> f64 {
         let sum = |lists: &[Selected]| {
-            lists.iter().flat_map(Selected::stretches).flatten().map(|stored| of(&stored.info)).sum::<f64>()
+            lists.iter().flat_map(Selected::stretches).flatten().map(|stored| of(stored)).sum::<f64>()
         };
         let (spanning, partitioned) = self.0.split_at(self.0.partition_point(|it| it.partition.is_none()));
         let step = self.len().div_ceil(most).max(1);

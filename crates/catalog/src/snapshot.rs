@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow_schema::{DataType, SchemaRef};
-use ballpark_error::{Error, Result};
-use ballpark_storage::{ColumnStats, DistinctSketch, SegmentId, SegmentInfo};
+use ballpark_error::{Code, Error, Result};
+use ballpark_storage::{ColumnStats, DistinctSketch, SegmentId, SegmentInfo, SegmentVersion};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
 use crate::{
-    Access, Definition, Holder, People, Projection, Provenance, Replicas, Segments, View, Viewpoint,
+    Access, Definition, Holder, MaskFiles, Past, People, Projection, Provenance, Reckoning, Replicas,
+    Retention, SearchPath, Segments, View, Viewpoint,
 };
 
 const MICROSECONDS_IN_DAY: i64 = 86_400_000_000;
@@ -46,9 +47,15 @@ pub struct Snapshot {
     /// This is stored like `replicas`.
     #[serde(skip)]
     pub people: People,
+    /// The earlier versions of its tables. They are stored like `replicas`.
+    #[serde(skip)]
+    pub past: Past,
     /// Present while a user's statement is planned on it.
     #[serde(skip)]
     pub viewpoint: Option<Viewpoint>,
+    /// That of the user whose statement is planned on it.
+    #[serde(skip)]
+    pub search_path: Arc<SearchPath>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,33 +74,7 @@ pub struct Table {
     /// that have been deleted still count, unless every segment was rewritten.
     pub distinct: Vec<DistinctSketch>,
     pub provenance: Arc<Provenance>,
-    /// For how long its rows are kept, as an SQL interval.
-    pub retention: Option<String>,
-}
-
-/// The day from which a table's retention counts back. Days are counted from 1970.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Reckoning {
-    pub day: i64,
-    /// The last few that it counted from before, oldest first. They show the table's usual pace once their rows have expired.
-    pub earlier: Vec<i64>,
-    /// The table's newest day, if that lies beyond a jump which no admin has confirmed. It is `day` itself if one just has.
-    pub jumped_to: Option<i64>,
-}
-
-impl Reckoning {
-    const DAYS_REMEMBERED: usize = 32;
-
-    pub fn is_just_confirmed(&self) -> bool {
-        self.jumped_to == Some(self.day)
-    }
-
-    pub fn moved_to(&self, day: i64) -> Self {
-        let mut earlier: Vec<_> =
-            self.earlier.iter().copied().chain([self.day]).filter(|it| *it < day).collect();
-        earlier.drain(..earlier.len().saturating_sub(Self::DAYS_REMEMBERED));
-        Self { day, earlier, jumped_to: None }
-    }
+    pub retention: Option<Retention>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,6 +82,7 @@ pub struct Stored {
     pub info: SegmentInfo,
     /// The names of the workers that have it on disk.
     pub holders: Vec<String>,
+    pub mask: MaskFiles,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +90,9 @@ pub struct Worker {
     pub name: String,
     /// The machine. Copies on one host count as one.
     pub host: String,
+    /// Hosts that may fail together share one. Earlier formats lack it: see [`with_zone`](crate::with_zone).
+    #[serde(skip)]
+    pub zone: Option<String>,
     pub address: String,
     pub disk: String,
     /// The version at which it last started. Set by the catalog.
@@ -122,13 +107,14 @@ impl Snapshot {
 
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
         self.tables.get(name).ok_or_else(|| {
-            let likeness = |known: &str| strsim::jaro_winkler(&known.to_lowercase(), &name.to_lowercase());
+            let bare = |name: &str| self.access.schemas.split(name).1.to_lowercase();
+            let likeness = |known: &str| strsim::jaro_winkler(&bare(known), &bare(name));
             let alike = self.tables.keys().filter(|known| likeness(known) > 0.8 && self.may_mention(known));
             let advice = match alike.max_by(|a, b| likeness(a).total_cmp(&likeness(b))) {
-                Some(known) => format!("did you mean {known}?"),
+                Some(known) => format!("did you mean {}?", self.shown_name(known)),
                 None => "SHOW TABLES lists the tables".into(),
             };
-            Error::user("unknown_table", format!("there is no table {name}; {advice}"))
+            Error::user(Code::UnknownTable, format!("there is no table {}; {advice}", self.shown_name(name)))
         })
     }
 
@@ -152,18 +138,20 @@ impl Snapshot {
         self.tables.get(name).or_else(|| self.stored_tables().find(|table| table.name == name))
     }
 
+    /// Every file that the workers must keep, mask files too.
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Stored>> {
-        self.stored_tables().flat_map(|table| table.segments.iter())
+        self.stored_tables().flat_map(|table| table.segments.files())
     }
 
+    /// A segment or a mask file.
     pub fn segment(&self, id: SegmentId) -> Option<&Arc<Stored>> {
-        self.stored_tables().find_map(|table| table.segments.get(id))
+        self.stored_tables().find_map(|table| table.segments.file(id))
     }
 
     /// Where the partition's copies belong while only the `available` workers can take them: at most
-    /// `copies` workers, on distinct hosts, best first.
+    /// `copies` workers, on distinct hosts and spread over the zones that are available, best first.
     pub fn homes_among(&self, partition: u32, available: impl Fn(&Worker) -> bool) -> Vec<&Worker> {
-        self.one_on_each_host(partition, available).take(self.copies as usize).collect()
+        self.placement.homes_among(partition, self.copies as usize, &self.workers, available)
     }
 
     /// The partition's homes, and then those that would stand in for them.
@@ -173,7 +161,7 @@ impl Snapshot {
         available: impl Fn(&Worker) -> bool,
     ) -> impl Iterator<Item = &Worker> {
         let mut hosts = HashSet::new();
-        let ranking = self.placement.ranking(partition, &self.workers);
+        let ranking = self.placement.ranking(partition, self.copies as usize, &self.workers);
         ranking.filter(move |worker| available(worker) && hosts.insert(&worker.host))
     }
 
@@ -250,7 +238,7 @@ impl Table {
         Definition { name, schema, shard_key: self.shard_key, time_column: self.time_column }
     }
 
-    /// The first and the last day on which a segment of it has a row, counted from 1970.
+    /// The first and the last day on which a segment of it has a row, deleted or not, counted from 1970.
     pub fn days_of(&self, stored: &Stored) -> Option<(i64, i64)> {
         let at = self.time_column?;
         let is_date = *self.schema.field(at).data_type() == DataType::Date32;
@@ -259,12 +247,31 @@ impl Table {
         Some((first.div_euclid(units), last.div_euclid(units)))
     }
 
+    /// Its live rows.
     pub fn rows(&self) -> u64 {
         self.segments.rows()
     }
 }
 
 impl Stored {
+    /// With no deleted rows.
+    pub fn new(info: SegmentInfo, holders: Vec<String>) -> Self {
+        Self { info, holders, mask: MaskFiles::default() }
+    }
+
+    pub fn version(&self) -> SegmentVersion {
+        SegmentVersion { id: self.info.id, deleted: self.mask.deleted() }
+    }
+
+    pub fn live_rows(&self) -> u64 {
+        self.info.stored_rows - self.mask.deleted().rows
+    }
+
+    /// All that reading it takes: its own file, and its mask files.
+    pub fn files(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Self>> {
+        std::iter::once(self).chain(self.mask.files().iter().map(|(file, _)| file))
+    }
+
     pub fn has_holders_of(&self, other: &Self) -> bool {
         self.holders.len() == other.holders.len()
             && self.holders.iter().all(|name| other.holders.contains(name))

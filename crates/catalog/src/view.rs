@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -203,13 +203,22 @@ impl View {
 
     /// Whether its readers may read, through it, what now bears this name.
     pub fn lends(&self, name: &str, snapshot: &Snapshot) -> bool {
+        self.lender().is_none_or(|user| !snapshot.latest_access().is_shut_out(user))
+            && self.would_lend(name, snapshot)
+    }
+
+    /// The same, once its author has been let back in, if they are shut out.
+    pub fn would_lend(&self, name: &str, snapshot: &Snapshot) -> bool {
         let Author::Pinned(Pins { read, .. }) = &self.author else { return self.is_an_admins() };
         let author_of_that = snapshot.views.get(name).and_then(Self::author);
         let is_authors_own = author_of_that.is_some() && author_of_that == self.author();
         let readers = snapshot.latest_access().readers_of(name);
-        read.get(name).is_some_and(|then| is_authors_own || identity(name, snapshot) == Some(*then))
-            && (readers.contains(PUBLIC)
-                || readers.intersection(&self.grantees()).any(|it| self.still_reaches_author(it, snapshot)))
+        let timeline = snapshot.tables.get(name).and_then(|table| snapshot.past.of(table.id));
+        let was_restored = |then| timeline.is_some_and(|it| it.former_ids().contains(then));
+        read.get(name).is_some_and(|then| {
+            is_authors_own || identity(name, snapshot) == Some(*then) || was_restored(then)
+        }) && (readers.contains(PUBLIC)
+            || readers.intersection(&self.grantees()).any(|it| self.still_reaches_author(it, snapshot)))
     }
 
     fn still_reaches_author(&self, grantee: &str, snapshot: &Snapshot) -> bool {
@@ -232,7 +241,7 @@ impl View {
     pub fn require_changeable(&self, name: &str, who: Option<&str>) -> Result<()> {
         match who {
             Some(who) if self.author() != Some(who) => Err(Error::user(
-                "forbidden",
+                Code::Forbidden,
                 format!("{who} may not replace or drop {name}: that takes its author, or the admin role"),
             )),
             _ => Ok(()),
@@ -285,10 +294,11 @@ impl Author {
 impl Snapshot {
     /// The next view that must be pinned before this change may land.
     pub(crate) fn pin_before(&self, change: &Change) -> Option<Change> {
-        use Change::{Access, Correct, CreateTable, CreateView, DropTable, DropView, Load, Publish};
+        use Change::{Access, Alter, Correct, CreateTable, CreateView, DropTable, DropView, Load, Publish};
         let may_matter = matches!(
             change,
             Access(_)
+                | Alter(_)
                 | Correct { .. }
                 | CreateTable(_)
                 | CreateView { .. }
@@ -297,6 +307,9 @@ impl Snapshot {
                 | Load { .. }
                 | Publish(_)
                 | Change::Together(_)
+                | Change::ReplaceTable(_)
+                | Change::Revert(_)
+                | Change::Schema(_)
         );
         let mut views = may_matter.then(|| self.views.iter())?;
         let (name, view) =

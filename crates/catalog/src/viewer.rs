@@ -6,10 +6,10 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, GROUP, PUBLIC, QUERY_HISTORY, Snapshot, USER};
+use crate::{Access, GROUP, PUBLIC, QUERY_HISTORY, Snapshot, Table, USER, personal_schema_of};
 
 /// Who says which groups a user is in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub struct Clock {
     pub zone: Option<String>,
     /// When its transaction began, which is `now()` until that ends.
     pub now: Option<SystemTime>,
+    /// When its statement was first sent. Every plan of that must take a time to mean the same version of a table.
+    pub asked: Option<SystemTime>,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +55,16 @@ pub struct Viewpoint {
 impl Snapshot {
     pub fn seen_by(&self, viewer: Arc<dyn Viewer>, latest: Arc<Self>) -> Arc<Self> {
         Arc::new(Self { viewpoint: Some(Viewpoint { viewer, latest }), ..self.clone() })
+    }
+
+    /// A catalog of just this table, which is open to everybody. It keeps the viewer, for their clock.
+    pub fn with_only(&self, table: Table) -> Self {
+        let viewpoint = self.viewpoint.clone().map(|it| Viewpoint { latest: Arc::default(), ..it });
+        Self {
+            tables: [(table.name.clone(), Arc::new(table))].into_iter().collect(),
+            viewpoint,
+            ..Self::default()
+        }
     }
 
     pub fn viewer_name(&self) -> Option<&str> {
@@ -81,11 +93,15 @@ impl Snapshot {
         self.require_read(name).is_ok()
     }
 
-    /// A name that the catalog has never heard of is let through, to be found missing.
+    /// A name that the catalog has never heard of is let through, to be found missing. One in a personal schema is not,
+    /// since the difference would tell which tables another user has.
     pub fn require_read(&self, name: &str) -> Result<()> {
         let Some(Viewpoint { viewer, latest }) = &self.viewpoint else { return Ok(()) };
         let table = self.tables.get(name);
-        if table.is_some() || self.views.contains_key(name) || latest.access.readers.contains_key(name) {
+        if self.has_relation(name)
+            || latest.access.readers.contains_key(name)
+            || personal_schema_of(name).is_some()
+        {
             viewer.require_read(&latest.access, name)?;
         }
         // It may have been renamed since, and closed under its new name.
@@ -100,7 +116,10 @@ impl Snapshot {
         let mut names =
             latest.access.readers.keys().filter(|name| *name != QUERY_HISTORY && !is_anothers(name));
         if names.any(|name| viewer.require_read(&latest.access, name).is_err()) {
-            return Err(Error::user("forbidden", format!("{name} has been dropped; send the query afresh")));
+            return Err(Error::user(
+                Code::Forbidden,
+                format!("{name} has been dropped; send the query afresh"),
+            ));
         }
         Ok(())
     }
@@ -138,7 +157,7 @@ impl Snapshot {
                     && parts.iter().any(|part| self.views.get(part) != latest.views.get(part)) =>
             {
                 let what = format!("the view {name}, or one that it reads, has been replaced or dropped");
-                Err(Error::user("forbidden", format!("{what}; send the query afresh")))
+                Err(Error::user(Code::Forbidden, format!("{what}; send the query afresh")))
             }
             _ => Ok(()),
         }

@@ -1,41 +1,45 @@
-//! Rounds and the merge tree; loading and repair.
+//! A coordinator and a worker, put together from their services. No rule is here.
+//!
+//! Each service holds the one before it, and dereferences to it. So it can use all that is public there, and nothing of those after it.
+//!
+//! | Crate | On a coordinator | On a worker |
+//! |---|---|---|
+//! | `metastore` | `Metastore` | `Member` |
+//! | `replication` | `Replication` | `SegmentStore` |
+//! | `layout` | `Layouts` | `LayoutStore` |
+//! | `write` | `Writes` | `Importer`, beside that |
+//! | `query` | `QueryEngine` | `TaskRunner` |
 
-mod access;
-mod cancellation;
-mod clock;
 mod coordinator;
-mod copies;
-mod correct;
-mod disk;
-mod exact;
-mod health;
-mod load;
-mod membership;
-mod projection;
-mod query;
-mod reachability;
-mod task;
-mod transaction;
-mod upkeep;
-mod witness;
 mod worker;
 
-pub use access::history::{HistoryEntry, require_history_columns};
-pub use access::{Caller, Credential, Directory, Role, TokenUsers, read_setting};
-pub use ballpark_exact::{checked, checked_pieces, ranges_to_check, unmapped_bytes};
-pub use cancellation::Cancellation;
-pub use coordinator::{Coordinator, CoordinatorOptions};
-use copies::Located;
-pub use copies::PinnedSnapshot;
-pub use exact::{ExactLimits, Room, execute_here, trusted_rules};
-pub use health::Health;
-pub use load::{Import, LoadRequest, Loaded, OUTSIDE_RANGE, Publish, Replacing, Rows};
-pub use membership::has_joined;
-pub use projection::LayoutOptions;
-pub use query::{Interrupt, Interruptible, QueryRequest, RunningQuery, SnapshotId, State, Unread, Update};
-pub use transaction::{Draft, Effect, InTransaction};
-pub use upkeep::{
-    BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, UpkeepOptions, UpkeepStatus, ViewsToRestore,
+pub use ballpark_exact::{
+    ExactLimits, Room, checked, checked_pieces, execute_here, ranges_to_check, trusted_rules, unmapped_bytes,
 };
-pub use witness::has_marks;
-pub use worker::{WorkerNode, WorkerOptions};
+pub use ballpark_layout::projection::{LayoutOptions, LayoutStatus, layouts};
+pub use ballpark_metastore::{has_joined, has_marks};
+pub use ballpark_node::Cancellation;
+pub use ballpark_node::health::Health;
+pub use ballpark_node::usage::{DiskSpace, Usage};
+pub use ballpark_query::{
+    Interrupt, Interruptible, Profile, QueryRequest, RunningQuery, State, Unread, Update,
+};
+pub use ballpark_replication::copies::PinnedSnapshot;
+pub use ballpark_replication::ingest::Loaded;
+pub use ballpark_replication::upkeep::{
+    ColumnRange, Damage, DamagedSegment, LostDeletions, Remains, Shortfall,
+};
+pub use ballpark_replication::upkeep::{UpkeepOptions, UpkeepStatus};
+pub use ballpark_write::access::history::{HistoryEntry, require_history_columns};
+pub use ballpark_write::access::{
+    Caller, Credential, Directory, Role, SnapshotId, TemporarySchema, TemporarySchemas, TokenUsers,
+    read_setting,
+};
+pub use ballpark_write::backup::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
+pub use ballpark_write::bucket::FilesToSave;
+pub use ballpark_write::keys::Upsert;
+pub use ballpark_write::load::{Import, LoadRequest, Publish, Replacing, Rows};
+pub use ballpark_write::transaction::{Draft, Effect, InTransaction};
+
+pub use self::coordinator::{Coordinator, CoordinatorOptions};
+pub use self::worker::{WorkerNode, WorkerOptions};

@@ -1,18 +1,18 @@
 //! The one error type. An error is the user's, or worth retrying on another copy, or a bug, and its
 //! message says what happened and what to do next. It crosses the network unchanged.
 
+mod code;
+mod internals;
+
 use std::fmt;
 
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use serde::{Deserialize, Serialize};
 
-pub type Result<T, E = Error> = std::result::Result<T, E>;
+pub use self::code::Code;
 
-/// The code of the error for a node whose disk refuses to be written, though it is not full.
-pub const DISK_FAILED: &str = "disk_failed";
-/// The same for one whose disk does not answer.
-pub const DISK_STUCK: &str = "disk_stuck";
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
@@ -27,22 +27,21 @@ pub enum Kind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Error {
     pub kind: Kind,
-    /// A stable word for programs, such as `unknown_column` or `overflow`.
-    pub code: String,
+    pub code: Code,
     pub message: String,
 }
 
 impl Error {
-    pub fn user(code: &str, message: impl fmt::Display) -> Self {
-        Self { kind: Kind::User, code: code.into(), message: message.to_string() }
+    pub fn user(code: Code, message: impl fmt::Display) -> Self {
+        Self { kind: Kind::User, code, message: message.to_string() }
     }
 
-    pub fn transient(code: &str, message: impl fmt::Display) -> Self {
-        Self { kind: Kind::Transient, code: code.into(), message: message.to_string() }
+    pub fn transient(code: Code, message: impl fmt::Display) -> Self {
+        Self { kind: Kind::Transient, code, message: message.to_string() }
     }
 
     pub fn bug(message: impl fmt::Display) -> Self {
-        Self { kind: Kind::Bug, code: "internal".into(), message: message.to_string() }
+        Self { kind: Kind::Bug, code: Code::Internal, message: message.to_string() }
     }
 
     /// `panic` is what `catch_unwind` caught.
@@ -53,7 +52,7 @@ impl Error {
     }
 
     pub fn overflow(what: impl fmt::Display) -> Self {
-        Self::user("overflow", format!("arithmetic overflow: {what}; cast to a wider type or to DOUBLE"))
+        Self::user(Code::Overflow, format!("arithmetic overflow: {what}; cast to a wider type or to DOUBLE"))
     }
 
     pub fn is_transient(&self) -> bool {
@@ -70,13 +69,13 @@ impl Error {
         match error {
             ArrowError::ExternalError(inner) => Self::from_foreign(inner.as_ref()),
             ArrowError::ArithmeticOverflow(what) => Self::overflow(what),
-            ArrowError::DivideByZero => Self::user("division_by_zero", "division by zero"),
-            ArrowError::CastError(what) | ArrowError::ParseError(what) => Self::user("bad_value", what),
+            ArrowError::DivideByZero => Self::user(Code::DivisionByZero, "division by zero"),
+            ArrowError::CastError(what) | ArrowError::ParseError(what) => Self::user(Code::BadValue, what),
             ArrowError::InvalidArgumentError(what) if what.contains("too large to store") => {
                 Self::overflow(what)
             }
             ArrowError::ComputeError(what) | ArrowError::InvalidArgumentError(what) => {
-                Self::user("bad_value", what)
+                Self::user(Code::BadValue, what)
             }
             ArrowError::IoError(_, inner) => Self::transient(io_code(inner), error),
             _ => Self::bug(error),
@@ -93,7 +92,7 @@ impl Error {
         let DataFusionError::External(text) = inner else { return Self::from_label(inner) };
         [Kind::User, Kind::Transient, Kind::Bug].into_iter().find_map(|kind| {
             let code = context.strip_prefix(&label(kind, ""))?;
-            Some(Self { kind, code: code.into(), message: text.to_string() })
+            Some(Self { kind, code: code.parse().ok()?, message: text.to_string() })
         })
     }
 
@@ -104,16 +103,18 @@ impl Error {
         match error.find_root() {
             DataFusionError::ArrowError(inner, _) => Self::from_arrow(inner),
             DataFusionError::External(inner) => Self::from_foreign(inner.as_ref()),
-            DataFusionError::SQL(inner, _) => Self::user("bad_sql", inner),
-            DataFusionError::Plan(what) => Self::user("bad_sql", what),
-            DataFusionError::SchemaError(inner, _) => Self::user("bad_sql", inner),
-            DataFusionError::NotImplemented(what) => Self::user("unsupported", what),
-            DataFusionError::Execution(what) => Self::user("bad_value", what),
-            DataFusionError::ResourcesExhausted(what) => Self::user("too_large", what),
+            DataFusionError::SQL(inner, _) => Self::user(Code::BadSql, inner),
+            DataFusionError::Plan(what) => Self::user(Code::BadSql, what),
+            DataFusionError::SchemaError(inner, _) => Self::user(Code::BadSql, inner),
+            DataFusionError::NotImplemented(what) => {
+                Self::user(Code::Unsupported, internals::without_tree(what))
+            }
+            DataFusionError::Execution(what) => Self::user(Code::BadValue, what),
+            DataFusionError::ResourcesExhausted(what) => Self::user(Code::TooLarge, what),
             DataFusionError::IoError(inner) => Self::transient(io_code(inner), inner),
             // That is how the operator `~` reports a pattern that does not compile.
             DataFusionError::Internal(what) if what.contains("Regular expression did not compile") => {
-                Self::user("bad_value", what)
+                Self::user(Code::BadValue, what)
             }
             other => Self::bug(other),
         }
@@ -126,7 +127,7 @@ impl Error {
         } else if let Some(inner) = error.downcast_ref::<DataFusionError>() {
             Self::from_datafusion(inner)
         } else if ["regex parse error", "Compiled regex"].iter().any(|it| error.to_string().starts_with(it)) {
-            Self::user("bad_value", error)
+            Self::user(Code::BadValue, error)
         } else {
             Self::bug(error)
         }
@@ -134,13 +135,13 @@ impl Error {
 
     /// Whether an expression failed on some value, and might not on others.
     pub fn is_of_a_value(&self) -> bool {
-        matches!(&*self.code, "bad_value" | "overflow" | "division_by_zero")
+        matches!(self.code, Code::BadValue | Code::Overflow | Code::DivisionByZero)
     }
 }
 
-fn io_code(error: &std::io::Error) -> &'static str {
+fn io_code(error: &std::io::Error) -> Code {
     use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-    if matches!(error.kind(), StorageFull | QuotaExceeded) { "disk_full" } else { "io" }
+    if matches!(error.kind(), StorageFull | QuotaExceeded) { Code::DiskFull } else { Code::Io }
 }
 
 fn label(kind: Kind, code: &str) -> String {
@@ -175,7 +176,7 @@ impl From<std::io::Error> for Error {
 
 impl From<Error> for DataFusionError {
     fn from(error: Error) -> Self {
-        let label = label(error.kind, &error.code);
+        let label = label(error.kind, error.code.as_str());
         Self::External(Box::new(error)).context(label)
     }
 }

@@ -3,8 +3,13 @@
 //! Every group has room for its ordinary units' cells, which are found at once. The cells of other size classes are
 //! many and seldom touched, so a group keeps those in a list. Only cells that were touched take room, or travel.
 
+use std::collections::HashMap;
+
 use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
+
+/// So many entries of a group's list are searched. Two sampled sides can give it thousands.
+const SEARCHED: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Cells {
@@ -24,11 +29,15 @@ pub(crate) struct Cells {
     /// For each entry, a link to the next in its group's list.
     #[serde(skip)]
     next: Vec<u32>,
+    /// Links to the entries that lie further down their lists than is searched.
+    #[serde(skip)]
+    far: HashMap<[u32; 2], u32>,
 }
 
 impl Cells {
     pub fn new(width: usize, direct: usize) -> Self {
-        Self { width, direct, names: Vec::new(), sums: Vec::new(), links: Vec::new(), next: Vec::new() }
+        let (names, sums, links, next, far) = Default::default();
+        Self { width, direct, names, sums, links, next, far }
     }
 
     pub fn groups(&self) -> usize {
@@ -65,8 +74,13 @@ impl Cells {
     #[inline]
     pub fn touch(&mut self, group: usize, cell: usize) -> &mut [f64] {
         let at = group * (self.direct + 1) + cell.min(self.direct);
-        let mut link = self.links[at] as usize;
+        let (mut link, mut searched) = (self.links[at] as usize, 0);
         while cell >= self.direct && link != 0 && self.names[link - 1][1] as usize != cell {
+            searched += 1;
+            if searched == SEARCHED {
+                link = self.find_far([group as u32, cell as u32], link);
+                break;
+            }
             link = self.next[link - 1] as usize;
         }
         if link == 0 {
@@ -77,6 +91,16 @@ impl Cells {
             self.links[at] = link as u32;
         }
         &mut self.sums[(link - 1) * self.width..][..self.width]
+    }
+
+    /// If the cell is new, it is about to push `last_searched` out of the search's reach.
+    #[cold]
+    fn find_far(&mut self, name: [u32; 2], last_searched: usize) -> usize {
+        let link = self.far.get(&name).map_or(0, |&link| link as usize);
+        if link == 0 {
+            self.far.insert(self.names[last_searched - 1], last_searched as u32);
+        }
+        link
     }
 
     /// Every cell that has been touched, after its group. This is far quicker than asking for each group in turn.

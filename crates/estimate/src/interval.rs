@@ -116,6 +116,13 @@ pub fn loosest_target(confidence: f64) -> f64 {
     AT_95 * share_of_usual_width(confidence)
 }
 
+/// The relative half-width at which a query may stop for a value's sign. Stopping as soon as the interval is clear of zero
+/// would give a sign to half of all true zeros. At three half-widths, the interval that is stopped at covers however often it
+/// was looked at. At two and a half it does not quite.
+pub fn target_for_a_sign(confidence: f64) -> f64 {
+    share_of_usual_width(confidence) / 3.0
+}
+
 /// [`SURE`], in half-widths of this confidence. A low one makes luck no less.
 pub fn sure_half_widths(confidence: f64) -> f64 {
     SURE / share_of_usual_width(confidence)

@@ -23,11 +23,11 @@ mod replicates;
 
 pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
-pub use interval::{SURE, Width, for_few_pairs, loosest_target, sure_half_widths};
-pub use limits::{Addend, Ends, Limits, UnitShape};
+pub use interval::{SURE, Width, for_few_pairs, loosest_target, sure_half_widths, target_for_a_sign};
+pub use limits::{Addend, Ends, Limits, Measured, UnitShape, size_beyond};
 pub use margins::{Margins, Mark, TwoSided};
 pub use moments::{Moments, OneSided};
-pub use replicates::{Deviation, Pool, Sample, most_unseen};
+pub use replicates::{Deviation, Pool, Sample, Tangents, most_unseen};
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.

@@ -9,6 +9,8 @@
 //! between 0 and 100, a row moves it by 0.06 up or 0.04 down: 0.072, when the two are added in squares. If outliers of
 //! size 2 reach 200, that is 0.165, or 0.082 for each unit of size. With 5 partners for a row, the reach is 0.412.
 
+use crate::Class;
+
 /// A least and a greatest value.
 pub type Ends = (f64, f64);
 
@@ -18,6 +20,37 @@ pub struct Limits {
     pub addends: Vec<Addend>,
     /// For each step. The first is 1.
     pub sizes: Vec<f32>,
+    pub measured: Vec<Measured>,
+}
+
+/// A measure that sums `(value - offset) · unit`, or its square, where the workers find the value's ordinary span.
+#[derive(Clone, Copy, Debug)]
+pub struct Measured {
+    pub measure: usize,
+    /// Among those that they report.
+    pub span: usize,
+    /// The one that they give to [`size_beyond`].
+    pub power: i32,
+    pub offset: f64,
+    pub unit: f64,
+    pub is_squared: bool,
+}
+
+/// The size of a value, if up to this power of it is summed: that power of how many times wider the ordinary span must be
+/// to hold it. It is a power of two.
+pub fn size_beyond((low, high): Ends, power: i32, value: f64) -> f32 {
+    let times = 1.0 + 2.0 * f64::max(low - value, value - high) / (high - low);
+    Class::of(times.powi(power) as f32).size() as f32
+}
+
+impl Measured {
+    /// Of what a row of this size adds, if it was sized against any span that lies within this one.
+    fn ends(self, (low, high): Ends, size: f32) -> Ends {
+        let beyond = (f64::from(size).powf(1.0 / f64::from(self.power)) - 1.0) * (high - low) / 2.0;
+        let [low, high] = [low - beyond, high + beyond].map(|end| (end - self.offset) * self.unit);
+        let (nearest, furthest) = (low.max(-high).max(0.0), high.max(-low));
+        if self.is_squared { (nearest * nearest, furthest * furthest) } else { (low, high) }
+    }
 }
 
 /// What one joined row adds to a measure.
@@ -41,6 +74,43 @@ pub struct UnitShape {
 }
 
 impl Limits {
+    /// The measures to which one row may add any amount.
+    pub fn unbounded(&self) -> Vec<usize> {
+        let is_open = |(low, high): &Ends| !(high - low).is_finite();
+        let is_unbounded = |at: &usize| {
+            matches!(&self.addends[*at], Addend::Value { steps, .. } if steps.iter().any(is_open))
+                && self.measured.iter().all(|it| it.measure != *at)
+        };
+        (0..self.addends.len()).filter(is_unbounded).collect()
+    }
+
+    /// The same, once the workers have reported these spans. A row may then have any size, so each has a step.
+    pub fn given(&self, spans: &[Option<Ends>]) -> Self {
+        let mut limits = self.clone();
+        if self.measured.is_empty() {
+            return limits;
+        }
+        limits.sizes =
+            (0..Class::TAKE_ALL.number()).map(|class| Class::numbered(class).size() as f32).collect();
+        for addend in &mut limits.addends {
+            if let Addend::Value { steps, .. } = addend {
+                let widest = |size: &f32| steps[self.sizes.partition_point(|other| other <= size) - 1];
+                *steps = limits.sizes.iter().map(widest).collect();
+            }
+        }
+        for measured in &self.measured {
+            if let Addend::Value { steps, .. } = &mut limits.addends[measured.measure]
+                && let Some(span) = spans[measured.span].filter(|(low, high)| (high - low).is_finite())
+            {
+                for ((low, high), &size) in steps.iter_mut().zip(&limits.sizes) {
+                    let (least, most) = measured.ends(span, size);
+                    (*low, *high) = (low.max(least).min(*high), high.min(most).max(*low));
+                }
+            }
+        }
+        limits
+    }
+
     /// How far a unit of size 1 can move `Σ gradient[m] · total(m)`: both ways, added in squares. The nearer end matters
     /// only to the pieces of a key, whose rows are shuffled, and so grows as their root.
     pub fn reach(&self, gradient: &[f64], UnitShape { rows, partners }: UnitShape) -> f64 {
@@ -81,12 +151,28 @@ mod tests {
     fn reach(count: usize, steps: [Ends; 2], gradient: [f64; 3]) -> f64 {
         let addends = vec![Addend::Count, Addend::Count, Addend::Value { count, steps: steps.into() }];
         let unit = UnitShape { rows: 1.0, partners: 5.0 };
-        (1000.0 * Limits { addends, sizes: vec![1.0, 2.0] }.reach(&gradient, unit)).round() / 1000.0
+        (1000.0 * Limits { addends, sizes: vec![1.0, 2.0], measured: Vec::new() }.reach(&gradient, unit))
+            .round()
+            / 1000.0
     }
 
     #[test]
     fn the_worked_example() {
         assert_eq!(reach(0, [(0.0, 100.0), (0.0, 200.0)], [-0.04, 0.0, 0.001]), 0.412);
+    }
+
+    #[test]
+    fn a_value_lies_in_the_step_of_its_size_whatever_other_spans_are_reported() {
+        for (power, value) in
+            [1, 2].into_iter().flat_map(|power| [-40.0, 1.9, 5.1, 8.0, 90.0].map(|it| (power, it)))
+        {
+            let measured =
+                Measured { measure: 1, span: 0, power, offset: 1.0, unit: 10.0, is_squared: power == 2 };
+            for span in [(2.0, 5.0), (2.0, 9.0), (-1.0, 5.0)] {
+                let (low, high) = measured.ends(span, size_beyond((2.0, 5.0), power, value));
+                assert!((low..=high).contains(&((value - 1.0) * 10.0).powi(power)), "{value}, {power}");
+            }
+        }
     }
 
     #[test]

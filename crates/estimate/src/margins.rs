@@ -38,8 +38,19 @@ impl Mark {
         Self(self.0 & !((2 * BUNDLES as u32 - 1) * 0x1_0001))
     }
 
+    #[inline]
     pub fn class(self, side: usize) -> Class {
         Class::numbered(self.half(side) / (2 * BUNDLES))
+    }
+
+    /// That of a row of which only the [number of its class](Self::class_number) is known.
+    pub fn of_class(side: usize, number: u32) -> Self {
+        Self((number * 2 * BUNDLES as u32) << (16 * side))
+    }
+
+    #[inline]
+    pub fn class_number(self, side: usize) -> u32 {
+        self.class(side).number() as u32
     }
 
     fn half(self, side: usize) -> usize {
@@ -224,7 +235,7 @@ mod tests {
             (0..keys).map(|key| sides[side].iter().filter(|&&it| it == key).count()).max().unwrap() as f64
         };
         let units = [1, 0].map(|other| UnitShape { rows: 1.0, partners: most_of_a_key(other) });
-        let limits = &Limits { addends: vec![Addend::Count], sizes: vec![1.0] };
+        let limits = &Limits { addends: vec![Addend::Count], sizes: vec![1.0], measured: Vec::new() };
 
         let (mut covered, mut widths, mut squared_errors) = (0.0, 0.0, 0.0);
         for _ in 0..1000 {

@@ -9,6 +9,8 @@
 //! estimate is 221 × 4 = 884, with variance 12 × (16 + 9) = 300. Outliers of class 1, with the pairs (50, 0) and
 //! (0, 0) read, add 50 × 2 to the estimate and 2 × 2,500 to the variance.
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 
 use crate::cells::Cells;
@@ -31,7 +33,7 @@ pub struct Moments {
 
 impl Moments {
     pub fn new(measures: usize) -> Self {
-        Self { measures, cells: Cells::new(measures * (measures + 3) / 2 + 2, 1) }
+        Self { measures, cells: Cells::new(cell_width(measures), 1) }
     }
 
     pub fn grow(&mut self, groups: usize) {
@@ -53,21 +55,60 @@ impl Moments {
     }
 
     /// Adds a pair in which a group has rows, given each measure's total in either slice.
-    #[inline]
+    #[inline(always)]
     pub fn add_pair(&mut self, group: usize, draw: Draw, a: &[f64], b: &[f64]) {
-        let measures = self.measures;
-        let (totals, rest) = self.cells.touch(group, draw.class().number()).split_at_mut(measures);
+        let measures = a.len();
+        assert!(measures == self.measures && measures == b.len(), "a pair needs a total of each measure");
+        let cell = &mut self.cells.touch(group, draw.class().number())[..cell_width(measures)];
+        let (totals, rest) = cell.split_at_mut(measures);
         let [products @ .., squared_rows, split_rows] = rest else { unreachable!("a cell has those") };
-        let mut products = products.iter_mut();
+        let mut product = 0;
         for m in 0..measures {
             totals[m] += a[m] + b[m];
-            for (other, product) in (m..measures).zip(&mut products) {
-                *product += (a[m] - b[m]) * (a[other] - b[other]);
+            for other in m..measures {
+                products[product] += (a[m] - b[m]) * (a[other] - b[other]);
+                product += 1;
             }
         }
         let rows = a[0] + b[0];
         *squared_rows += rows * rows;
         *split_rows += if draw.is_split() { rows } else { 0.0 };
+    }
+
+    /// The same for many pairs, each given with its group. Each measure has two totals for each pair.
+    pub fn add_pairs(&mut self, pairs: &[(u32, Draw)], totals: &[Vec<f64>]) {
+        // The loops over a known number of measures are unrolled, and several groups' cells are then awaited at once.
+        match totals.len() {
+            1 => self.add_each(pairs, totals, [0.0; 1]),
+            2 => self.add_each(pairs, totals, [0.0; 2]),
+            3 => self.add_each(pairs, totals, [0.0; 3]),
+            4 => self.add_each(pairs, totals, [0.0; 4]),
+            measures => self.add_each(pairs, totals, vec![0.0; measures]),
+        }
+    }
+
+    fn add_each(&mut self, pairs: &[(u32, Draw)], totals: &[Vec<f64>], mut a: impl AsMut<[f64]> + Clone) {
+        let mut b = a.clone();
+        let (a, b) = (a.as_mut(), b.as_mut());
+        for (at, &(group, draw)) in pairs.iter().enumerate() {
+            for m in 0..a.len() {
+                (a[m], b[m]) = (totals[m][2 * at], totals[m][2 * at + 1]);
+            }
+            self.add_pair(group as usize, draw, a, b);
+        }
+    }
+
+    /// Adds ordinary rows of a simple random sample, each as a pair whose other slice is empty. They are given by each measure's
+    /// total, and by the upper triangle of the sums of their products.
+    pub fn add_rows(
+        &mut self,
+        group: usize,
+        totals: impl Iterator<Item = f64> + Clone,
+        products: impl Iterator<Item = f64>,
+    ) {
+        let cell = self.cells.touch(group, Class::ORDINARY.number());
+        let rows = totals.clone().take(1);
+        cell.iter_mut().zip(totals.chain(products).chain(rows)).for_each(|(sum, more)| *sum += more);
     }
 
     /// Whether any of a group's rows so far belongs to a key that is spread over many units.
@@ -98,6 +139,10 @@ impl Moments {
     }
 }
 
+fn cell_width(measures: usize) -> usize {
+    measures * (measures + 3) / 2 + 2
+}
+
 /// The estimator of a query with one sampled table.
 pub struct OneSided<'a> {
     pub moments: &'a Moments,
@@ -108,9 +153,19 @@ pub struct OneSided<'a> {
     pub fractions: &'a [f64],
     pub limits: &'a Limits,
     pub unit: UnitShape,
+    /// Each group's estimated rows, by which all groups are ranked several times for one answer.
+    pub sizes: OnceLock<Vec<f64>>,
 }
 
 impl OneSided<'_> {
+    fn all_sizes(&self) -> Vec<f64> {
+        let mut sizes = self.counted[0].clone();
+        for (group, class, sums) in self.moments.cells.all() {
+            sizes[group] += sums[0] * (1.0 / Class::numbered(class).chance(self.fractions[group]) - 1.0);
+        }
+        sizes
+    }
+
     fn evidence(&self, group: usize, gradient: &[f64]) -> Evidence {
         let (fraction, mut variance, mut rows, mut squared_rows) = (self.fractions[group], 0.0, 0.0, 0.0);
         for (chance, sums) in self.moments.sampled(group, fraction) {
@@ -130,6 +185,9 @@ impl Estimator for OneSided<'_> {
     }
 
     fn total(&self, group: usize, measure: usize) -> f64 {
+        if measure == 0 {
+            return self.sizes.get_or_init(|| self.all_sizes())[group];
+        }
         let sampled = self.moments.sampled(group, self.fractions[group]);
         self.counted[measure][group]
             + sampled.map(|(chance, sums)| sums[measure] * (1.0 / chance - 1.0)).sum::<f64>()
@@ -166,7 +224,11 @@ mod tests {
     fn limits(ordinary: f64) -> Limits {
         let sizes: Vec<f32> = (0..15).map(|step| 2f32.powi(step)).collect();
         let steps = sizes.iter().map(|&size| (0.0, ordinary * f64::from(size))).collect();
-        Limits { addends: vec![Addend::Count, Addend::Value { count: 0, steps }], sizes }
+        Limits {
+            addends: vec![Addend::Count, Addend::Value { count: 0, steps }],
+            sizes,
+            measured: Vec::new(),
+        }
     }
 
     fn estimate<T>(
@@ -189,6 +251,7 @@ mod tests {
             fractions,
             limits,
             unit: UnitShape { rows: 1.0, partners: 1.0 },
+            sizes: OnceLock::new(),
         })
     }
 
@@ -229,6 +292,15 @@ mod tests {
         assert_eq!(estimate(&pairs, 0.25, &limits(100.0), ask), (884.0, 300.0));
         pairs.push((Class::of(2.0), [[1.0, 50.0], [0.0, 0.0]]));
         assert_eq!(estimate(&pairs, 0.25, &limits(100.0), ask), (984.0, 5300.0));
+    }
+
+    #[test]
+    fn rows_count_as_pairs_with_an_empty_slice() {
+        let [mut rows, mut pairs] = [(); 2].map(|()| Moments::new(2));
+        [&mut rows, &mut pairs].into_iter().for_each(|moments| moments.grow(1));
+        [3.0, -5.0].iter().for_each(|&value| pairs.add_pair(0, Draw(0), &[1.0, value], &[0.0; 2]));
+        rows.add_rows(0, [2.0, -2.0].into_iter(), [2.0, -2.0, 34.0].into_iter());
+        assert!(rows.cells.all().eq(pairs.cells.all()));
     }
 
     #[test]

@@ -12,6 +12,7 @@
 //! Replicates know nothing of what the sample lacks, so the rule's bound is carried beside them. Different samples are
 //! drawn with different seeds, and their half-widths add in squares.
 
+use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -68,6 +69,16 @@ enum Cover {
 /// The replicates of a sum of many estimates, by sample.
 #[derive(Clone, Default)]
 pub struct Pool(Vec<(Arc<Sample>, Replicates)>);
+
+/// A sum of many estimates, each of which is a function of a few groups' totals with slopes of its own.
+#[derive(Default)]
+pub struct Tangents {
+    /// One for each group, with how many of the estimates depend on it.
+    terms: Vec<(Term, usize)>,
+    places: HashMap<(*const Sample, usize), usize>,
+    /// Of totals over many groups, which all the estimates may share.
+    shared: (Deviation, usize),
+}
 
 impl Sample {
     pub fn new(of: &TwoSided, fraction: [f64; 2], distributions: Vec<Histograms>) -> Self {
@@ -336,6 +347,71 @@ impl Pool {
     }
 }
 
+impl Tangents {
+    pub fn add(&mut self, deviation: Deviation) {
+        for theirs in deviation.0 {
+            let Cover::Group(group) = theirs.cover else {
+                self.shared.0.add(&Deviation(vec![theirs]), 1.0);
+                self.shared.1 += 1;
+                continue;
+            };
+            let at = *self.places.entry((Arc::as_ptr(&theirs.sample), group)).or_insert(self.terms.len());
+            match self.terms.get_mut(at) {
+                None => self.terms.push((theirs, 1)),
+                Some((ours, uses)) => {
+                    ours.gradient.iter_mut().zip(&theirs.gradient).for_each(|(sum, slope)| *sum += slope);
+                    *uses += 1;
+                }
+            }
+        }
+    }
+
+    /// The terms that are of no single group. Each costs a search whenever another is added.
+    pub fn shared_terms(&self) -> usize {
+        self.shared.0.terms()
+    }
+
+    /// The most estimates that depend on any one total.
+    pub fn most_uses(&self) -> usize {
+        self.terms.iter().map(|term| term.1).fold(self.shared.1, usize::max)
+    }
+
+    /// To the first order the sum is one total, in which each row has the slopes of its group. So a unit can move it no
+    /// further than in the group whose bound is greatest.
+    pub fn deviation(self) -> Deviation {
+        const ALL_GROUPS: Cover = Cover::Groups(u64::MAX);
+        let mut pooled: Vec<Term> = Vec::new();
+        for (term, _) in self.terms {
+            let Cover::Group(group) = term.cover else { continue };
+            let at =
+                pooled.iter().position(|it| Arc::ptr_eq(&it.sample, &term.sample)).unwrap_or_else(|| {
+                    pooled.push(Term { cover: ALL_GROUPS, ..term.blank() });
+                    pooled.len() - 1
+                });
+            let (sum, mut replicates, bound) = (&mut pooled[at], term.replicates(), term.bound());
+            for (side, bound) in bound.into_iter().enumerate() {
+                replicates.rows[side].iter_mut().for_each(|rows| *rows *= bound.powi(2));
+                sum.bound[side] = sum.bound[side].max(bound);
+            }
+            // The slopes were fitted to the group's own units, which hides the variance of one of them.
+            let units = (term.sample.total(group, 0) / term.sample.groups_of_a_unit()).max(2.0);
+            sum.replicates.get_or_insert_default().add(
+                &replicates,
+                (1.0 - units.recip()).sqrt().recip(),
+                |a, b| a + b,
+            );
+        }
+        for Term { bound, replicates, .. } in &mut pooled {
+            for (rows, bound) in replicates.iter_mut().flat_map(|it| &mut it.rows).zip(bound) {
+                rows.iter_mut().filter(|rows| **rows > 0.0).for_each(|rows| *rows /= bound.powi(2));
+            }
+        }
+        let mut sum = self.shared.0;
+        sum.add(&Deviation(pooled), 1.0);
+        sum
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -343,7 +419,7 @@ mod tests {
 
     /// Two groups that only count rows, a quarter read.
     fn sample() -> Arc<Sample> {
-        let limits = Limits { addends: vec![Addend::Count], sizes: vec![1.0] };
+        let limits = Limits { addends: vec![Addend::Count], sizes: vec![1.0], measured: Vec::new() };
         let (mut margins, units) = (Margins::new(1), [UnitShape { rows: 1.0, partners: 1.0 }; 2]);
         let mark = |partition, slice| Mark::new(0, partition, Draw::new(Class::ORDINARY, 0, slice, false)).0;
         margins.grow(2);
@@ -381,6 +457,16 @@ mod tests {
             left(&difference)
         };
         assert_eq!([less(1), less(2)], [(0.0, 0.0), (0.0, 8.0)]);
+    }
+
+    #[test]
+    fn many_groups_pool_their_replicates_and_keep_the_greatest_bound() {
+        let (sample, mut sum) = (sample(), Tangents::default());
+        for (group, slope) in [(0, 1.0), (1, 1.0), (1, 2.0)] {
+            sum.add(Deviation::of_group(&sample, group, vec![slope]));
+        }
+        // Each group has four units, so its squares count 4/3 times: 12 × (9² + 7²) × 4/3.
+        assert_eq!((sum.most_uses(), left(&sum.deviation())), (2, (2080.0, 12.0)));
     }
 
     #[test]

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{BatchCoalescer, CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::{Decimal128Type, Schema, SchemaRef};
-use ballpark_error::{Error, Result};
-use ballpark_memory::OUT_OF_MEMORY;
+use ballpark_error::{Code, Error, Result};
 use datafusion::common::DataFusionError;
 use datafusion::execution::SendableRecordBatchStream;
 use futures::stream::BoxStream;
@@ -81,7 +80,10 @@ pub async fn spooled(
 pub fn explained(error: DataFusionError) -> Error {
     let DataFusionError::ResourcesExhausted(error) = error.find_root() else { return error.into() };
     let advice = "filter its inputs, or raise --exact-memory";
-    Error::user(OUT_OF_MEMORY, format!("the query needs more memory than it may have; {advice} ({error})"))
+    Error::user(
+        Code::OutOfMemory,
+        format!("the query needs more memory than it may have; {advice} ({error})"),
+    )
 }
 
 pub fn as_promised(rows: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {

@@ -73,7 +73,7 @@ pub enum Outcome {
 }
 
 impl Attempt<'_> {
-    pub async fn run(&self, mut allowance: Allowance) -> Result<Outcome> {
+    pub async fn run(&self, allowance: Allowance) -> Result<Outcome> {
         let (Shared { asker, peers, plan, .. }, was_crowded) = (self.query, self.was_crowded);
         let (Asker { query, user, since }, row_bytes) = (*asker, plan.row_bytes);
         let host = Host {
@@ -86,8 +86,7 @@ impl Attempt<'_> {
             was_crowded,
         };
         tracing::info!(members = self.members.len(), "an exact attempt begins");
-        allowance.is_shared = self.manner != Manner::Unshared;
-        let sandbox = Sandbox::open(allowance, *asker, was_crowded).await?;
+        let sandbox = Sandbox::open(allowance.in_manner(self.manner), *asker, was_crowded).await?;
         let host_on = async |member: &String| {
             let unheard = peers.run(member, &host).await?;
             Ok(Outcome::Estranged([member.clone(), unheard]))
@@ -145,9 +144,10 @@ impl Attempt<'_> {
             }
             let is_watched = joins == Joins::Watched && (may_drop_pairs(&logical) || may_be_swept(&logical));
             let spare_pairs = is_watched.then_some(SPARE_PAIRS.0 + SPARE_PAIRS.1 * share);
+            let logical = with_inputs(logical, &plan, &pieces)?;
             let planner = setting.into_planner(known, pieces, spare_pairs);
             let steps = Steps { planner, network, results, members: vouching, disk: disk.clone() };
-            let rows = steps.start(with_inputs(logical, &plan)?, schema.clone(), order).await?;
+            let rows = steps.start(logical, schema.clone(), order).await?;
             answer::whole(rows, schema, &disk).await
         };
         let mut work = AbortOnDropHandle::new(sandbox.handle.spawn(work));

@@ -38,8 +38,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use ballpark_catalog::{Snapshot, Stored};
+use ballpark_catalog::{LocatedSegment, Snapshot, Stored};
 use ballpark_error::Result;
+use ballpark_scheduler::cost::{Cost, Costs};
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
 use bytes::Bytes;
@@ -49,16 +50,29 @@ pub use self::local::{Room, execute_here};
 pub use self::mapped::{
     bytes_to_send, checked, checked_pieces, checked_rows, ranges_to_check, unmapped_bytes,
 };
-pub use self::node::{Asker, ExactLimits, Hosted, TOO_LARGE_TO_SPILL, has_room_to_spill, routes};
+pub use self::node::{Asker, ExactLimits, Hosted, routes};
 pub use self::physical::trusted_rules;
 pub use self::query::{Lanes, run, store};
+pub use self::scan::{Condition, JoinedColumns, KeyFilter};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Progress {
     /// For each of the plan's inputs. Empty until the query has started.
     pub fractions: Vec<f64>,
+    /// Those of the segments that the query needs.
+    pub rows: u64,
     /// The partitions that hold the query up.
     pub unreachable: Vec<u32>,
+    /// What each attempt has cost each of its nodes so far.
+    pub spent: std::collections::HashMap<(uuid::Uuid, String), Cost>,
+}
+
+impl Progress {
+    pub fn costs(&self) -> Costs {
+        let mut costs = Costs::default();
+        self.spent.iter().for_each(|((_, node), cost)| costs.add(node, *cost));
+        costs
+    }
 }
 
 /// Where a node puts the rows of a query that are to be stored.
@@ -108,7 +122,14 @@ pub trait Holder: Send + Sync + 'static {
     fn sink(&self) -> Arc<dyn Sink>;
 
     /// From its own disk, or else from one of the `holders`.
-    async fn open_segment(self: Arc<Self>, id: SegmentId, holders: Vec<String>) -> Result<Arc<Segment>>;
+    async fn open_segment(self: Arc<Self>, segment: LocatedSegment) -> Result<Arc<Segment>>;
+
+    /// The same segment with its partners' columns after its own.
+    async fn widen(
+        self: Arc<Self>,
+        segment: Arc<Segment>,
+        joined: Arc<JoinedColumns>,
+    ) -> Result<Arc<Segment>>;
 
     /// Checks every byte of its copy.
     async fn check_segment(self: Arc<Self>, id: SegmentId);

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_transport::Peers;
 use futures::future::{join_all, try_join_all};
 use uuid::Uuid;
 
-use crate::node::{NO_VERDICT_YET, Report, Soundness, VERDICTS};
+use crate::node::{Report, Soundness, VERDICTS};
 use crate::scan::Fractions;
 
 const ASK_FOR_VERDICT_EVERY: Duration = Duration::from_millis(50);
@@ -27,7 +27,7 @@ impl Members {
     /// Fails unless every stream that has ended so far was whole.
     pub async fn vouch(&self) -> Result<()> {
         if !self.are_open().await? {
-            return Err(Error::transient("lease_lapsed", "a worker gave the query up"));
+            return Err(Error::transient(Code::LeaseLapsed, "a worker gave the query up"));
         }
         self.soundness.check()
     }
@@ -36,7 +36,7 @@ impl Members {
     pub async fn explain(&self, error: Error) -> Error {
         let gravity = |error: &Error| VERDICTS.iter().position(|code| *code == error.code);
         let report = Report { attempt: self.attempt };
-        if error.code != NO_VERDICT_YET && !(error.is_transient() && gravity(&error).is_some()) {
+        if error.code != Code::NoVerdictYet && !(error.is_transient() && gravity(&error).is_some()) {
             return error;
         }
         loop {
@@ -44,8 +44,8 @@ impl Members {
                 join_all(self.addresses.iter().map(|member| self.peers.call(member, &report))).await;
             let errors = reports.into_iter().filter_map(Result::err).chain(self.soundness.check().err());
             let errors: Vec<_> =
-                errors.chain((error.code != NO_VERDICT_YET).then(|| error.clone())).collect();
-            if errors.iter().all(|error| error.code != NO_VERDICT_YET) {
+                errors.chain((error.code != Code::NoVerdictYet).then(|| error.clone())).collect();
+            if errors.iter().all(|error| error.code != Code::NoVerdictYet) {
                 return errors.into_iter().max_by_key(gravity).unwrap_or(error);
             }
             tokio::time::sleep(ASK_FOR_VERDICT_EVERY).await;
@@ -57,7 +57,12 @@ impl Members {
         let report = Report { attempt: self.attempt };
         let reports =
             try_join_all(self.addresses.iter().map(|member| self.peers.call(member, &report))).await?;
-        self.fractions.count(&reports.iter().flatten().flatten().copied().collect::<Vec<_>>());
+        for (member, report) in self.addresses.iter().zip(&reports) {
+            report.iter().for_each(|(_, cost)| self.fractions.note_cost(self.attempt, member, *cost));
+        }
+        self.fractions.note_cost(self.attempt, "the coordinator", self.soundness.cost(Duration::ZERO));
+        self.fractions
+            .count(&reports.iter().flatten().flat_map(|(read, _)| read).copied().collect::<Vec<_>>());
         Ok(reports.iter().all(Option::is_some))
     }
 }

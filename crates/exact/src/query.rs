@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, RecordBatch};
 use ballpark_catalog::Snapshot;
-use ballpark_error::{DISK_STUCK, Error, Kind, Result};
-use ballpark_memory::OUT_OF_MEMORY;
+use ballpark_error::{Code, Error, Kind, Result};
 use ballpark_plan::ExactPlan;
 use ballpark_sql::Moved;
 use ballpark_storage::SegmentId;
@@ -19,11 +18,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::attempt::{Attempt, Joins, Outcome, Shared};
 use crate::node::{
-    Allowance, Asker, BUSY, CROWDED_OUT, Capacity, ExactLimits, LIKELY_GREEDY, MAX_HOSTED, NODE_IS_FULL,
-    TOO_LARGE_TO_SPILL, Turns, VERDICTS, too_large_to_spill,
+    Allowance, Asker, Capacity, ExactLimits, MAX_HOSTED, Resources, Turns, VERDICTS, too_large_to_spill,
 };
-use crate::optimize::Network;
-use crate::physical::{Manner, TOO_MANY_PAIRS};
+use crate::optimize::{Needed, Network};
+use crate::physical::Manner;
 use crate::scan::{Fractions, Pieces, SMALL_ROWS};
 use crate::{Cluster, Progress};
 
@@ -38,11 +36,6 @@ const LOSSES_BEFORE_ALONE: u32 = 2;
 
 /// After each so many attempts that failed though their members answer, the next has half of them.
 const SETBACKS_BEFORE_FEWER: u32 = 3;
-
-/// The code of the error for rows that are too wide for a node, among other things.
-const TOO_LARGE: &str = "too_large";
-
-const DISK_FULL: &str = "disk_full";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A cache may have a segment that no holder keeps. But an attempt takes a turn, and is slow to find that none has.
@@ -113,9 +106,12 @@ async fn run_into(
     progress: &watch::Sender<Progress>,
     order: Option<Bytes>,
 ) -> Result<RecordBatch> {
+    let Needed { ref plan, work, enough_rows } = Needed::of(plan)?;
+    let needed = plan.segments.iter().flatten().map(|stored| stored.live_rows()).sum();
+    progress.send_modify(|progress| progress.rows = needed);
     let fractions = Arc::new(Fractions::new(plan, progress.clone()));
-    let members = ((fractions.largest_input() / SMALL_ROWS * MEMBERS_FOR_SMALL_ROWS) as usize)
-        .min(snapshot.workers.len());
+    let rows = work.into_iter().max().unwrap_or(0);
+    let members = ((rows / SMALL_ROWS * MEMBERS_FOR_SMALL_ROWS) as usize).min(snapshot.workers.len());
     let lane = if members == 0 { &cluster.lanes().small } else { &cluster.lanes().large };
     let most_bytes = MOST_MATERIALIZED.0.min(ballpark_memory::total() / MOST_MATERIALIZED.1);
     let network = Network { workers: members, most_bytes };
@@ -129,7 +125,8 @@ async fn run_into(
         fractions,
         results: Arc::default(),
     };
-    let query = Query { cluster, snapshot, progress, shared, lane, members_lost: Semaphore::new(0) };
+    let query =
+        Query { cluster, snapshot, progress, shared, lane, enough_rows, members_lost: Semaphore::new(0) };
 
     let alone = async {
         loop {
@@ -154,6 +151,7 @@ struct Query<'a> {
     progress: &'a watch::Sender<Progress>,
     shared: Shared<'a>,
     lane: &'a Lane,
+    enough_rows: Option<u64>,
     /// A permit for each attempt that was lost with a member.
     members_lost: Semaphore,
 }
@@ -170,7 +168,8 @@ impl Query<'_> {
             }
             let is_suspect =
                 |worker: &String| tactics.estranged.contains(worker) || self.cluster.is_suspect(worker);
-            let pieces = Arc::new(Pieces::locate(plan, self.cluster, is_suspect));
+            let pieces =
+                Arc::new(Pieces::locate(plan, self.cluster, is_suspect).in_parts_of(self.enough_rows));
             if !lost.is_empty() {
                 lost = self.lost_among(&pieces, |segment| lost.contains(segment)).await;
             }
@@ -208,7 +207,10 @@ impl Query<'_> {
                     }
                 };
                 // A node that cannot spill runs out of memory instead.
-                if outcome.as_ref().is_err_and(|error| may_be_a_disks(error) || error.code == OUT_OF_MEMORY) {
+                if outcome
+                    .as_ref()
+                    .is_err_and(|error| may_be_a_disks(error) || error.code == Code::OutOfMemory)
+                {
                     let failed = self.with_bad_disks(&members, |_| true).await;
                     if !failed.is_empty() {
                         tactics.estranged.extend(failed);
@@ -223,8 +225,8 @@ impl Query<'_> {
                         tactics.estranged.extend(pair);
                     }
                     Err(error) => {
-                        let (code, of) = (&error.code, members.len());
-                        tracing::info!(%error, code, members = of, "an exact attempt failed");
+                        let (code, of) = (error.code, members.len());
+                        tracing::info!(%error, %code, members = of, "an exact attempt failed");
                         if error.is_transient() {
                             let unknown = pieces.holders().into_iter().filter(|it| !peers.is_silent(it));
                             let pings = unknown.map(|holder| peers.ping(holder));
@@ -235,7 +237,7 @@ impl Query<'_> {
                                 self.progress.send_modify(|it| it.unreachable = pieces.unreachable(lost));
                             };
                             report(&lost);
-                            if error.code != BUSY && !VERDICTS.contains(&code.as_str()) {
+                            if error.code != Code::Busy && !VERDICTS.contains(&code) {
                                 lost = self.lost_among(&pieces, |_| true).await;
                                 report(&lost);
                                 (held_up, tried) = (!lost.is_empty(), Instant::now());
@@ -263,7 +265,7 @@ impl Query<'_> {
 
     /// Returns those of the workers whose disks have stopped answering, once there are any. Fails if the coordinator's has.
     async fn until_disks_stick(&self, workers: Vec<String>) -> Result<Vec<String>> {
-        let is_stuck = |fault: &Error| fault.code == DISK_STUCK;
+        let is_stuck = |fault: &Error| fault.code == Code::DiskStuck;
         loop {
             sleep(ASK_OF_DISKS_EVERY).await;
             self.cluster.disk_fault_of(None).await.filter(is_stuck).map_or(Ok(()), Err)?;
@@ -302,23 +304,42 @@ impl Query<'_> {
         lost
     }
 
-    /// The memory or the disk of each member, if the error may be for want of it.
-    async fn capacities(&self, members: &[String], error: &Error) -> Vec<(String, usize)> {
-        let lacking = match error.code.as_str() {
-            OUT_OF_MEMORY | LIKELY_GREEDY | NODE_IS_FULL | TOO_LARGE => Capacity::Memory,
-            TOO_LARGE_TO_SPILL | DISK_FULL => Capacity::Disk,
-            _ => return Vec::new(),
+    /// The resources of each node, if the error may be for want of them.
+    async fn capacities(&self, members: &[String], error: &Error) -> Capacities {
+        let lacks_disk = match error.code {
+            Code::OutOfMemory | Code::LikelyGreedy | Code::NodeIsFull | Code::TooLarge => false,
+            Code::TooLargeToSpill | Code::DiskFull => true,
+            _ => return Capacities::default(),
         };
         let ask = async |member: &String| {
-            Some((member.clone(), self.shared.peers.call(member, &lacking).await.ok()?))
+            Some((member.clone(), self.shared.peers.call(member, &Capacity).await.ok()?))
         };
         let asked: Vec<_> = members.iter().map(ask).collect();
-        join_all(asked).await.into_iter().flatten().collect()
+        let members = join_all(asked).await.into_iter().flatten().collect();
+        let coordinator = self.lane.allowance.clone().resources().await.unwrap_or_default();
+        Capacities { members, coordinator, lacks_disk }
+    }
+}
+
+#[derive(Default)]
+struct Capacities {
+    /// Those that have answered.
+    members: Vec<(String, Resources)>,
+    coordinator: Resources,
+    /// Whether members are compared by their disks, or else by their memory.
+    lacks_disk: bool,
+}
+
+impl Capacities {
+    /// Whether the coordinator might spill the whole of a query, though some member could not spill its part.
+    fn may_spill_alone(&self) -> bool {
+        let least = self.members.iter().map(|(_, member)| member.room).min();
+        least.is_none_or(|least| least <= self.coordinator.room / 5 * 4)
     }
 }
 
 fn may_be_a_disks(error: &Error) -> bool {
-    error.code == "io" || error.code == crate::node::damaged_spill().code
+    error.code == Code::Io || error.code == crate::node::damaged_spill().code
 }
 
 /// How a query has fared beside others on nodes that were short of memory.
@@ -344,19 +365,19 @@ impl Crowding {
     /// Passes an error on, unless waiting for other queries may mend it.
     pub fn bear(&mut self, error: Error) -> Result<()> {
         let full_since = self.full_since.take().unwrap_or_else(Instant::now);
-        match error.code.as_str() {
-            NODE_IS_FULL if full_since.elapsed() > LONGEST_WAIT_FOR_ROOM => {
+        match error.code {
+            Code::NodeIsFull if full_since.elapsed() > LONGEST_WAIT_FOR_ROOM => {
                 return Err(ballpark_memory::shortage());
             }
-            CROWDED_OUT | NODE_IS_FULL => {
+            Code::CrowdedOut | Code::NodeIsFull => {
                 (self.made_way, self.likely_greedy) =
                     (self.made_way + 1, self.likely_greedy.saturating_sub(1));
-                self.full_since = (error.code == NODE_IS_FULL).then_some(full_since);
+                self.full_since = (error.code == Code::NodeIsFull).then_some(full_since);
             }
-            LIKELY_GREEDY if self.likely_greedy + 1 < LIKELY_ENOUGH => {
+            Code::LikelyGreedy if self.likely_greedy + 1 < LIKELY_ENOUGH => {
                 (self.made_way, self.likely_greedy) = (self.made_way.max(2), self.likely_greedy + 1);
             }
-            LIKELY_GREEDY => {
+            Code::LikelyGreedy => {
                 self.likely_greedy = 0;
                 return Err(ballpark_memory::shortage());
             }
@@ -396,19 +417,19 @@ impl Tactics {
     }
 
     /// Adapts to an attempt that failed though all its `members` still answer, or gives up.
-    fn learn(&mut self, error: Error, members: usize, capacities: &[(String, usize)]) -> Result<()> {
+    fn learn(&mut self, error: Error, members: usize, capacities: &Capacities) -> Result<()> {
         if self.pass_over_smaller(capacities, 0.5) {
             return Ok(());
         }
         let Err(error) = self.crowding.bear(error) else { return Ok(()) };
         // An attempt is ended before it fills a disk. So something else did, and perhaps only for a moment.
-        self.full_disks += u32::from(error.code == DISK_FULL);
-        if error.code == DISK_FULL && !self.full_disks.is_multiple_of(SETBACKS_BEFORE_FEWER) {
+        self.full_disks += u32::from(error.code == Code::DiskFull);
+        if error.code == Code::DiskFull && !self.full_disks.is_multiple_of(SETBACKS_BEFORE_FEWER) {
             return Ok(());
         }
-        let error = if error.code == DISK_FULL { too_large_to_spill() } else { error };
+        let error = if error.code == Code::DiskFull { too_large_to_spill() } else { error };
         match error.kind {
-            Kind::Transient if error.code == BUSY => {}
+            Kind::Transient if error.code == Code::Busy => {}
             // With no members, it is the coordinator's own disk that fails.
             Kind::Transient
                 if may_be_a_disks(&error) && members == 0 && self.setbacks >= SETBACKS_BEFORE_FEWER =>
@@ -422,13 +443,13 @@ impl Tactics {
                     self.members = members / 2;
                 }
             }
-            Kind::User if error.code == TOO_MANY_PAIRS => self.joins = Joins::Reduced(Moved::All),
-            Kind::User if error.code == OUT_OF_MEMORY && self.manner == Manner::Quick => {
+            Kind::User if error.code == Code::TooManyPairs => self.joins = Joins::Reduced(Moved::All),
+            Kind::User if error.code == Code::OutOfMemory && self.manner == Manner::Quick => {
                 self.manner = Manner::Frugal;
             }
             // It was refused by its own budget, and not by a node.
             Kind::User
-                if error.code == OUT_OF_MEMORY
+                if error.code == Code::OutOfMemory
                     && self.manner == Manner::Frugal
                     && error != ballpark_memory::shortage() =>
             {
@@ -436,7 +457,7 @@ impl Tactics {
             }
             // What made it do with fewer members may have passed.
             Kind::User
-                if error.code == OUT_OF_MEMORY
+                if error.code == Code::OutOfMemory
                     && self.setbacks >= SETBACKS_BEFORE_FEWER
                     && let Some(members) = self.members_at_first.take() =>
             {
@@ -444,7 +465,11 @@ impl Tactics {
             }
             Kind::User if self.pass_over_smaller(capacities, 0.8) => {}
             // It may be only one member's disk that is nearly full.
-            Kind::User if error.code == TOO_LARGE_TO_SPILL && members > 0 => self.members = 0,
+            Kind::User
+                if error.code == Code::TooLargeToSpill && members > 0 && capacities.may_spill_alone() =>
+            {
+                self.members = 0
+            }
             // Some plans that DataFusion can run cannot be distributed.
             Kind::Bug if members > 0 => {
                 tracing::warn!(%error, "a distributed plan failed, so the coordinator will run it alone");
@@ -453,7 +478,7 @@ impl Tactics {
             // A reduction takes memory and disk of its own.
             _ if matches!(self.joins, Joins::Reduced(_))
                 && (error.kind == Kind::Bug
-                    || [OUT_OF_MEMORY, TOO_LARGE, TOO_LARGE_TO_SPILL].contains(&error.code.as_str())) =>
+                    || [Code::OutOfMemory, Code::TooLarge, Code::TooLargeToSpill].contains(&error.code)) =>
             {
                 tracing::warn!(%error, "a reduced plan failed, so its joins will run as they are");
                 (self.joins, self.members) =
@@ -468,10 +493,11 @@ impl Tactics {
         Ok(())
     }
 
-    /// Leaves out the members that have less than this share of the largest one's memory. Returns whether there were any.
-    fn pass_over_smaller(&mut self, capacities: &[(String, usize)], share: f64) -> bool {
-        let largest = capacities.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
-        let smaller = capacities.iter().filter(|&&(_, bytes)| (bytes as f64) < share * largest as f64);
+    /// Leaves out the members that have less than this share of the largest one's memory or disk. Returns whether there were any.
+    fn pass_over_smaller(&mut self, capacities: &Capacities, share: f64) -> bool {
+        let size = |it: &Resources| if capacities.lacks_disk { it.disk } else { it.memory };
+        let largest = capacities.members.iter().map(|(_, it)| size(it)).max().unwrap_or(0);
+        let smaller = capacities.members.iter().filter(|(_, it)| (size(it) as f64) < share * largest as f64);
         let before = self.estranged.len();
         self.estranged.extend(smaller.map(|(member, _)| member.clone()));
         self.estranged.len() > before
@@ -490,11 +516,13 @@ mod tests {
     fn members_that_keep_failing_each_other_are_given_up_but_the_query_is_not() {
         let mut tactics = tactics();
         for _ in 0..100 {
-            tactics.learn(Error::transient(BUSY, ""), tactics.members, &[]).unwrap();
+            tactics.learn(Error::transient(Code::Busy, ""), tactics.members, &Capacities::default()).unwrap();
         }
         assert_eq!(tactics.members, 16);
         for _ in 0..100 {
-            tactics.learn(Error::transient("unreachable", ""), tactics.members, &[]).unwrap();
+            tactics
+                .learn(Error::transient(Code::Unreachable, ""), tactics.members, &Capacities::default())
+                .unwrap();
         }
         assert_eq!(tactics.members, 0);
     }
@@ -502,39 +530,56 @@ mod tests {
     #[test]
     fn blame_does_not_add_up_while_others_hold_the_memory() {
         let mut crowding = Crowding::default();
-        for code in [LIKELY_GREEDY, CROWDED_OUT, LIKELY_GREEDY, NODE_IS_FULL].repeat(100) {
+        for code in [Code::LikelyGreedy, Code::CrowdedOut, Code::LikelyGreedy, Code::NodeIsFull].repeat(100) {
             crowding.bear(Error::transient(code, "")).unwrap();
         }
-        assert!((0..LIKELY_ENOUGH).any(|_| crowding.bear(Error::transient(LIKELY_GREEDY, "")).is_err()));
+        assert!((0..LIKELY_ENOUGH).any(|_| crowding.bear(Error::transient(Code::LikelyGreedy, "")).is_err()));
     }
 
     #[test]
     fn a_query_does_not_fail_for_want_of_the_members_that_it_gave_up() {
         let mut tactics = tactics();
-        let errors = [vec![Error::transient("unreachable", ""); 9], vec![ballpark_memory::shortage(); 2]];
+        let errors = [vec![Error::transient(Code::Unreachable, ""); 9], vec![ballpark_memory::shortage(); 2]];
         for error in errors.concat() {
-            tactics.learn(error, tactics.members, &[]).unwrap();
+            tactics.learn(error, tactics.members, &Capacities::default()).unwrap();
         }
         assert_eq!(tactics.members, 16);
-        assert!(tactics.learn(ballpark_memory::shortage(), 16, &[]).is_err());
+        assert!(tactics.learn(ballpark_memory::shortage(), 16, &Capacities::default()).is_err());
+    }
+
+    #[test]
+    fn the_coordinator_repeats_a_spill_only_if_it_has_more_room_than_some_member() {
+        let learn = |rooms: [u64; 2], own| {
+            let with = |room| Resources { memory: 1 << 30, disk: 0, room };
+            let members = rooms.map(|room| (room.to_string(), with(room))).into();
+            tactics().learn(
+                too_large_to_spill(),
+                2,
+                &Capacities { members, coordinator: with(own), lacks_disk: true },
+            )
+        };
+        assert_eq!(learn([1000, 990], 1010), Err(too_large_to_spill()));
+        assert_eq!(learn([1000, 100], 1000), Ok(()));
+        assert_eq!(learn([1000, 0], 0), Ok(()));
     }
 
     #[test]
     fn a_disk_that_is_full_for_a_moment_costs_no_member_but_one_that_stays_so_ends_the_query() {
-        let (mut tactics, full) = (tactics(), Error::transient(DISK_FULL, ""));
-        tactics.learn(full.clone(), 16, &[]).unwrap();
+        let (mut tactics, full) = (tactics(), Error::transient(Code::DiskFull, ""));
+        tactics.learn(full.clone(), 16, &Capacities::default()).unwrap();
         assert_eq!(tactics.members, 16);
-        let last = (0..10).find_map(|_| tactics.learn(full.clone(), tactics.members, &[]).err());
+        let last =
+            (0..10).find_map(|_| tactics.learn(full.clone(), tactics.members, &Capacities::default()).err());
         assert_eq!(last, Some(too_large_to_spill()));
     }
 
     #[test]
     fn other_errors_end_the_query_once_there_is_nothing_left_to_try() {
-        assert!(tactics().learn(Error::overflow("a sum"), 4, &[]).is_err());
-        for error in [ballpark_memory::shortage(), Error::user(TOO_LARGE_TO_SPILL, ""), Error::bug("")] {
+        assert!(tactics().learn(Error::overflow("a sum"), 4, &Capacities::default()).is_err());
+        for error in [ballpark_memory::shortage(), Error::user(Code::TooLargeToSpill, ""), Error::bug("")] {
             let mut tactics = tactics();
-            assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Ok(()));
-            assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Err(error));
+            assert_eq!(tactics.learn(error.clone(), tactics.members, &Capacities::default()), Ok(()));
+            assert_eq!(tactics.learn(error.clone(), tactics.members, &Capacities::default()), Err(error));
         }
     }
 }

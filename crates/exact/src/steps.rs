@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::Once;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -181,7 +181,7 @@ impl Steps {
         match rows.as_ref().map(|rows| (rows.count(), rows)) {
             Some((0, rows)) => Ok(ScalarValue::try_from(rows.schema.field(0).data_type())?),
             Some((1, rows)) => Ok(ScalarValue::try_from_array(rows.batches[0].column(0), 0)?),
-            _ => Err(Error::user("bad_value", "a subquery used as a value gave more than one row")),
+            _ => Err(Error::user(Code::BadValue, "a subquery used as a value gave more than one row")),
         }
     }
 

@@ -6,11 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
-
-/// The code of the error that says so. The query can still be answered on the exact-only path.
-pub const DISAGREEMENT: &str = "disagreement";
 
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub struct Basis(BTreeMap<Subject, u64>);
@@ -43,7 +40,7 @@ impl Basis {
 }
 
 pub fn disagreement(message: String) -> Error {
-    Error { code: DISAGREEMENT.into(), ..Error::bug(message) }
+    Error { code: Code::Disagreement, ..Error::bug(message) }
 }
 
 #[cfg(test)]
@@ -60,8 +57,8 @@ mod tests {
         };
         let mut all = of(1, (0, 10));
         assert_eq!((all.merge(&of(1, (1, 11))), all.merge(&of(1, (0, 10)))), (Ok(()), Ok(())));
-        assert_eq!(all.merge(&of(1, (1, 12))).unwrap_err().code, DISAGREEMENT);
-        assert_eq!(all.merge(&of(2, (2, 13))).unwrap_err().code, DISAGREEMENT);
+        assert_eq!(all.merge(&of(1, (1, 12))).unwrap_err().code, Code::Disagreement);
+        assert_eq!(all.merge(&of(2, (2, 13))).unwrap_err().code, Code::Disagreement);
         assert_eq!(all.merge(&of(1, (2, 14))), Ok(()));
     }
 }

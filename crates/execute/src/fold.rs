@@ -5,10 +5,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Polynomial, Recipe, Step, Term};
+use ballpark_plan::{First, Polynomial, Step, Term, WorkerPlan};
 use ballpark_sql::Scalar;
 
 use crate::dictionary::Keys;
+use crate::first_rows::FirstRows;
 use crate::frame::{Frame, concatenate};
 use crate::numbers::Numbers;
 use crate::sums::Sums;
@@ -28,6 +29,7 @@ pub struct HashFold<'a> {
     sums: Sums,
     /// The first row of each key, with no columns.
     firsts: Frame,
+    first_rows: Vec<FirstRows<'a>>,
 }
 
 impl<'a> HashFold<'a> {
@@ -40,7 +42,12 @@ impl<'a> HashFold<'a> {
             keys: Keys::new(types.chain(is_labelled.then_some(DataType::UInt32)).collect()),
             sums: Sums::new(sums),
             firsts: Frame::EMPTY,
+            first_rows: Vec::new(),
         }
+    }
+
+    pub fn with_firsts(self, firsts: &'a [First<Scalar>]) -> Self {
+        Self { first_rows: firsts.iter().map(FirstRows::new).collect(), ..self }
     }
 
     pub fn add(&mut self, frame: &Frame) -> Result<()> {
@@ -52,6 +59,9 @@ impl<'a> HashFold<'a> {
         let firsts = frame.derive(firsts.values(), Vec::new());
         self.firsts.draws.extend(firsts.draws);
         self.firsts.positions.extend(firsts.positions);
+        for rows in &mut self.first_rows {
+            rows.add(frame, &ids, self.keys.len())?;
+        }
         let numbers: Vec<_> = self.polynomials.iter().map(|sum| frame.numbers(sum)).collect::<Result<_>>()?;
         self.sums.resize(self.keys.len());
         self.sums.add(&numbers, &ids)
@@ -71,11 +81,15 @@ impl<'a> HashFold<'a> {
     }
 
     pub fn drain(&mut self) -> Result<Frame> {
-        let Self { keys, mut sums, firsts, .. } =
+        let Self { keys, mut sums, firsts, mut first_rows, .. } =
             std::mem::replace(self, Self::new(self.scalars, self.polynomials, self.is_labelled));
         let mut columns = keys.columns()?;
         columns.truncate(self.scalars.len());
         columns.extend(sums.drain().into_iter().map(Numbers::into_array));
+        for rows in &mut first_rows {
+            columns.extend(rows.drain()?);
+        }
+        self.first_rows = first_rows;
         Ok(Frame { columns, ..firsts })
     }
 }
@@ -93,7 +107,7 @@ pub fn refold(step: &Step) -> Option<(Vec<Scalar>, Vec<Polynomial>)> {
 
 /// Puts together what `step` yielded in several places, and says how many rows that is. A fold's keys are merged.
 pub fn merge_pieces(
-    recipe: &Recipe,
+    worker_plan: &WorkerPlan,
     step: &Step,
     pieces: impl Iterator<Item = Result<Frame>>,
 ) -> Result<(Vec<ArrayRef>, usize)> {
@@ -112,7 +126,7 @@ pub fn merge_pieces(
     frames.extend(fold.map(|mut fold| fold.drain()).transpose()?);
     let rows = frames.iter().map(Frame::rows).sum();
     let runs: Vec<_> = frames.into_iter().map(|frame| frame.columns).collect();
-    Ok((concatenate(&runs, &step.types(recipe))?, rows))
+    Ok((concatenate(&runs, &step.types(worker_plan))?, rows))
 }
 
 /// The fold that merges nothing.

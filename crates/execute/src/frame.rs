@@ -1,15 +1,15 @@
-//! Some rows on their way through the steps of a recipe.
+//! Some rows on their way through the steps of a worker plan.
 
 use std::ops::Range;
 
 use arrow::array::{
-    Array, ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array,
+    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array,
 };
+use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
-use arrow::{array::AsArray, buffer::BooleanBuffer};
 use ballpark_error::{Error, Result};
 use ballpark_memory::{compact, shown_bytes};
 use ballpark_plan::Polynomial;
@@ -22,6 +22,10 @@ use crate::numbers::Numbers;
 /// Steps hand on about this many rows at a time, so that their columns stay in cache and a join that fans
 /// out needs bounded memory.
 pub const FRAME_ROWS: usize = 64 << 10;
+/// The values of so many formulas are kept for a frame's other measures.
+const MOST_KNOWN: usize = 16;
+/// More than a packed column takes beside its values and their validity.
+const HEADER_BYTES: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct Frame {
@@ -58,7 +62,7 @@ impl Frame {
     }
 
     pub fn evaluate(&self, scalar: &Scalar) -> Result<ArrayRef> {
-        scalar.evaluate(scalar.columns().iter().map(|&at| self.columns[at].clone()).collect(), self.rows())
+        scalar.evaluate(arguments(&self.columns, scalar), self.rows())
     }
 
     pub fn evaluate_all(&self, scalars: &[Scalar]) -> Result<Vec<ArrayRef>> {
@@ -75,7 +79,11 @@ impl Frame {
     }
 
     pub fn numbers(&self, polynomial: &Polynomial) -> Result<Numbers> {
-        Numbers::evaluate(polynomial, self.rows(), |factor| self.evaluate(factor))
+        self.evaluator().numbers(polynomial)
+    }
+
+    pub fn evaluator(&self) -> Evaluator<'_> {
+        Evaluator { frame: self, known: Vec::new() }
     }
 
     pub fn take(&self, rows: &UInt32Array) -> Result<Self> {
@@ -92,9 +100,15 @@ impl Frame {
 
     /// About what these rows take in memory, if nothing else shares their buffers.
     pub fn bytes(&self) -> usize {
-        let of = |column: &ArrayRef| match column.data_type().primitive_width() {
-            Some(width) => width * column.len(),
-            None => column.get_buffer_memory_size(),
+        // A slice has its parent's buffers, and must not be charged for all of them. Codes are counted as their texts' views.
+        let of = |column: &ArrayRef| match column.data_type() {
+            of if let Some(width) = of.primitive_width() => width * column.len(),
+            DataType::Dictionary(..) => size_of::<u128>() * column.len(),
+            DataType::Utf8View => {
+                let texts = column.as_string_view().data_buffers().iter().map(Buffer::capacity);
+                size_of::<u128>() * column.len() + texts.sum::<usize>()
+            }
+            _ => column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_buffer_memory_size()),
         };
         self.columns.iter().map(of).sum::<usize>() + size_of_val(&*self.draws)
     }
@@ -107,10 +121,39 @@ impl Frame {
     }
 }
 
+/// Computes each formula once for a frame, however many measures have it as a factor.
+pub struct Evaluator<'a> {
+    frame: &'a Frame,
+    known: Vec<(&'a Scalar, ArrayRef)>,
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn numbers(&mut self, polynomial: &'a Polynomial) -> Result<Numbers> {
+        Numbers::evaluate(polynomial, self.frame.rows(), |factor| self.narrow(factor))
+    }
+
+    /// A decimal may come in 64 bits.
+    pub fn narrow(&mut self, scalar: &'a Scalar) -> Result<ArrayRef> {
+        if let Some(at) = scalar.as_column() {
+            return Ok(self.frame.columns[at].clone());
+        } else if let Some((_, values)) = self.known.iter().find(|(known, _)| known.is_computed_as(scalar)) {
+            return Ok(values.clone());
+        }
+        let values = scalar.evaluate_narrow(arguments(&self.frame.columns, scalar), self.frame.rows())?;
+        if self.known.len() < MOST_KNOWN {
+            self.known.push((scalar, values.clone()));
+        }
+        Ok(values)
+    }
+}
+
+fn arguments(columns: &[ArrayRef], scalar: &Scalar) -> Vec<ArrayRef> {
+    scalar.columns().iter().map(|&at| columns[at].clone()).collect()
+}
+
 /// [`Frame::key`], of columns that are in no frame.
 pub fn key_of(columns: &[ArrayRef], rows: usize, scalar: &Scalar) -> Result<ArrayRef> {
-    let arguments = scalar.columns().iter().map(|&at| columns[at].clone()).collect();
-    let key = widen(&scalar.evaluate(arguments, rows)?, scalar.data_type())?;
+    let key = widen(&scalar.evaluate(arguments(columns, scalar), rows)?, scalar.data_type())?;
     ballpark_memory::afford(shown_bytes(&key))?;
     Ok(key)
 }
@@ -154,7 +197,11 @@ pub fn pack(columns: &[ArrayRef], rows: usize) -> Result<Bytes> {
     ballpark_memory::afford(columns.iter().map(shown_bytes).sum())?;
     let columns = columns.iter().map(compact).collect();
     let batch = RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &options)?;
-    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+    let bytes = batch
+        .columns()
+        .iter()
+        .map(|it| it.to_data().get_slice_memory_size().unwrap_or(0) + rows / 8 + HEADER_BYTES);
+    let mut writer = StreamWriter::try_new(Vec::with_capacity(bytes.sum()), batch.schema_ref())?;
     writer.write(&batch)?;
     Ok(writer.into_inner()?.into())
 }

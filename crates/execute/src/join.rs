@@ -1,25 +1,31 @@
 //! Hash joins: an index of the right side, probed by one frame of the left after another.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_finalize::Stop;
-use ballpark_plan::{Join, JoinKind};
+use ballpark_plan::{Join, JoinKind, Side};
 use ballpark_sql::Scalar;
 
 use crate::dictionary::{ABSENT, Dictionary, key_hashes, nulls_of};
-use crate::frame::{FRAME_ROWS, Frame, key_of, pick, take_all, truths};
+use crate::frame::{Frame, key_of, pick, take_all, truths};
 use crate::numbers::Numbers;
 use crate::steps::Sink;
-use crate::waste::note_tries;
+use crate::waste::{note_failures, note_tries};
 
 /// Indexing tens of millions of rows takes seconds, and a cancel must not wait for that.
 const ROWS_BETWEEN_STOPS: usize = 256 << 10;
 const FIRST_TRIES: usize = 8;
 /// A prime above any number of partners, so that its multiples reach each of them once.
 const STRIDE: usize = 6_949_403_093;
+/// A join that fans out yields so many pairs at a time, which stay in a core's own cache.
+const PAIRS_AT_A_TIME: usize = 8 << 10;
+/// A row's partners are listed so many at a time, however few it has. A loop over them would mispredict its end.
+const PARTNERS_AT_A_TIME: usize = 8;
 
 /// The rows of a join's right side, by key.
 #[derive(Debug)]
@@ -27,7 +33,9 @@ pub struct Index {
     columns: Vec<ArrayRef>,
     /// In a shuffled join, each row's mark, which its matches inherit.
     marks: Option<Vec<u32>>,
-    dictionary: Dictionary,
+    /// In a shuffled join the left side may be indexed too, and is then probed by the right.
+    side: Side,
+    dictionary: Arc<Dictionary>,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
     /// The rows with no NULL in their key.
@@ -39,6 +47,19 @@ pub struct Index {
 struct Repeats {
     starts: Vec<u32>,
     rows: Vec<u32>,
+    /// Whether `rows` counts up from zero, and so need not be read.
+    are_in_order: bool,
+}
+
+/// How many rows each key has, of some that are sorted by key.
+pub struct Runs(Repeats);
+
+impl Runs {
+    /// For rows with these ids, all below `keys`. With it comes the order that sorts them.
+    pub fn of(ids: &[u32], keys: usize) -> (Self, Vec<u32>) {
+        let Repeats { starts, rows, .. } = Repeats::new(ids, keys);
+        (Self(Repeats::in_order(starts)), rows)
+    }
 }
 
 /// The partners of a frame's rows, of which none has more than one.
@@ -89,7 +110,7 @@ impl Index {
             stop()?;
         }
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
-        Ok(Self { columns, marks: None, dictionary, repeats, joinable })
+        Ok(Self { columns, marks: None, side: Side::Right, dictionary: dictionary.into(), repeats, joinable })
     }
 
     pub fn marked(Frame { columns, draws, .. }: Frame, keys: &[Scalar], stop: Stop) -> Result<Self> {
@@ -97,19 +118,38 @@ impl Index {
         Ok(Self { marks: Some(draws), ..index })
     }
 
+    /// Of marked rows that are sorted by their keys' ids in `dictionary`. Only an inner join can index its left side, or
+    /// have keys with no rows.
+    pub fn of_side(side: Side, rows: Frame, dictionary: Arc<Dictionary>, Runs(runs): Runs) -> Self {
+        let Frame { columns, draws, .. } = rows;
+        Self { columns, marks: Some(draws), side, dictionary, repeats: Some(runs), joinable: None }
+    }
+
     /// Of rows that come key by key, so many for each. A key's id is its place, and it cannot be found by value.
     pub fn of_runs(columns: Vec<ArrayRef>, lengths: &[u32]) -> Self {
         let repeats = lengths.iter().any(|&rows| rows > 1).then(|| {
             let mut starts = vec![0];
             lengths.iter().for_each(|rows| starts.push(starts[starts.len() - 1] + rows));
-            Repeats { rows: (0..starts[lengths.len()]).collect(), starts }
+            Repeats::in_order(starts)
         });
-        Self { columns, marks: None, dictionary: Dictionary::new(0, 0), repeats, joinable: None }
+        Self {
+            columns,
+            marks: None,
+            side: Side::Right,
+            dictionary: Dictionary::new(0, 0).into(),
+            repeats,
+            joinable: None,
+        }
     }
 
     /// With only these of its columns.
     pub fn project(self, columns: &[usize]) -> Self {
         Self { columns: columns.iter().map(|&at| self.columns[at].clone()).collect(), ..self }
+    }
+
+    /// Its ids are below this.
+    pub fn keys(&self) -> usize {
+        self.dictionary.len()
     }
 
     pub fn most_rows_of_a_key(&self) -> u32 {
@@ -174,7 +214,11 @@ impl Index {
 
     /// The id of each row's key, or [`ABSENT`].
     pub fn find(&self, frame: &Frame, keys: &[Scalar]) -> Result<Vec<u32>> {
-        self.dictionary.find(&frame.keys(keys)?, frame.rows())
+        self.find_keys(&frame.keys(keys)?, frame.rows())
+    }
+
+    pub fn find_keys(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+        self.dictionary.find(keys, rows)
     }
 
     /// Joins one frame of the left side, whose keys have these ids. However far it fans out, `sink` gets
@@ -209,13 +253,17 @@ impl Index {
                 sink(Frame::EMPTY).and_then(|()| self.satisfying(condition, left, pairs))
             })?;
         } else if yields_pairs || join.condition.is_some() {
+            let (mut tried, mut kept) = (0, 0);
             self.pairs(ids, &mut |mut pairs| {
                 if from_row > 0 {
                     let right = pairs.right.values();
                     pairs = pairs.kept(&BooleanBuffer::collect_bool(right.len(), |at| right[at] >= from_row));
                 }
                 if let Some(condition) = &join.condition {
+                    tried += pairs.left.len();
                     pairs = self.satisfying(condition, left, pairs)?;
+                    kept += pairs.left.len();
+                    note_failures(join, tried, kept)?;
                     pairs.left.values().iter().for_each(|&row| matched.set_bit(row as usize, true));
                 }
                 if yields_pairs {
@@ -245,6 +293,9 @@ impl Index {
 
     /// Lists every pair of rows with equal keys, a frame's worth at a time.
     fn pairs(&self, ids: Vec<u32>, each: &mut dyn FnMut(Pairs) -> Result<()>) -> Result<()> {
+        if let Some(repeats) = &self.repeats {
+            return repeats.pairs(&ids, each);
+        }
         // Written without a branch, since whether a row matches is hard to predict.
         let (mut found, mut count) = (vec![0; ids.len()], 0);
         for (row, &id) in ids.iter().enumerate() {
@@ -252,29 +303,9 @@ impl Index {
             count += usize::from(id != ABSENT);
         }
         found.truncate(count);
-        let Some(repeats) = &self.repeats else {
-            let whole = count == ids.len();
-            let right = if whole { ids } else { pick(&ids, &found) };
-            return each(Pairs { left: found.into(), right: right.into(), whole });
-        };
-        let (mut left, mut right) = (Vec::new(), Vec::new());
-        let mut flush = |left: &mut Vec<u32>, right: &mut Vec<u32>| {
-            each(Pairs {
-                left: std::mem::take(left).into(),
-                right: std::mem::take(right).into(),
-                whole: false,
-            })
-        };
-        for row in found {
-            for partners in repeats.of(ids[row as usize]).chunks(FRAME_ROWS) {
-                right.extend_from_slice(partners);
-                left.resize(right.len(), row);
-                if left.len() >= FRAME_ROWS {
-                    flush(&mut left, &mut right)?;
-                }
-            }
-        }
-        flush(&mut left, &mut right)
+        let whole = count == ids.len();
+        let right = if whole { ids } else { pick(&ids, &found) };
+        each(Pairs { left: found.into(), right: right.into(), whole })
     }
 
     fn satisfying(&self, condition: &Scalar, left: &Frame, pairs: Pairs) -> Result<Pairs> {
@@ -283,10 +314,15 @@ impl Index {
     }
 
     fn joined(&self, columns: &[usize], left: &Frame, pairs: &Pairs) -> Result<Frame> {
-        let column = |&at: &usize| match at.checked_sub(left.columns.len()) {
-            None if pairs.whole => Ok(left.columns[at].clone()),
-            None => Ok(take(&left.columns[at], &pairs.left, None)?),
-            Some(at) => Ok(take(&self.columns[at], &pairs.right, None)?),
+        let (ours, theirs) = (self.columns.len(), left.columns.len());
+        let column = |&at: &usize| {
+            // The join numbers its left side's columns first, and here the probing side's come first.
+            let at = if self.side == Side::Left { (at + theirs) % (ours + theirs) } else { at };
+            match at.checked_sub(theirs) {
+                None if pairs.whole => Ok(left.columns[at].clone()),
+                None => Ok(take(&left.columns[at], &pairs.left, None)?),
+                Some(at) => Ok(take(&self.columns[at], &pairs.right, None)?),
+            }
         };
         let columns = columns.iter().map(column).collect::<Result<_>>()?;
         let mut joined = left.derive(pairs.left.values(), columns);
@@ -331,7 +367,41 @@ impl Repeats {
             starts[id as usize] -= 1;
             rows[starts[id as usize] as usize] = row as u32;
         }
-        Self { starts, rows }
+        Self { starts, rows, are_in_order: false }
+    }
+
+    fn in_order(starts: Vec<u32>) -> Self {
+        Self { rows: (0..starts[starts.len() - 1]).collect(), starts, are_in_order: true }
+    }
+
+    fn pairs(&self, ids: &[u32], each: &mut dyn FnMut(Pairs) -> Result<()>) -> Result<()> {
+        // An absent key gets the empty run at the end. With no branch, the cache misses overlap.
+        let start = |id: usize| self.starts[id.min(self.starts.len() - 1)];
+        let runs = Vec::from_iter(ids.iter().map(|&id| (start(id as usize), start(id as usize + 1))));
+        let pairs: usize = runs.iter().map(|&(first, end)| (end - first) as usize).sum();
+        let room = pairs.min(PAIRS_AT_A_TIME) + PARTNERS_AT_A_TIME;
+        let (mut left, mut right, mut count) = (vec![0; room], vec![0; room], 0);
+        let mut flush = |left: &[u32], right: &[u32]| {
+            let right = if self.are_in_order { right.to_vec() } else { pick(&self.rows, right) };
+            each(Pairs { left: left.to_vec().into(), right: right.into(), whole: false })
+        };
+        for (row, (mut first, end)) in (0..).zip(runs) {
+            loop {
+                let partners: [u32; PARTNERS_AT_A_TIME] = std::array::from_fn(|at| first + at as u32);
+                left[count..][..PARTNERS_AT_A_TIME].fill(row);
+                right[count..][..PARTNERS_AT_A_TIME].copy_from_slice(&partners);
+                let listed = (end - first).min(PARTNERS_AT_A_TIME as u32);
+                (first, count) = (first + listed, count + listed as usize);
+                if count >= PAIRS_AT_A_TIME {
+                    flush(&left[..count], &right[..count])?;
+                    count = 0;
+                }
+                if first == end {
+                    break;
+                }
+            }
+        }
+        flush(&left[..count], &right[..count])
     }
 
     /// Marks each left row that has a partner, from `from_row` on, which `test` keeps. One is enough, so a row tries a few, and
@@ -352,14 +422,14 @@ impl Repeats {
                 let tried = (tries.start..tries.end.min(partners.len())).map(|at| partners[place(at)]);
                 right.extend(tried.filter(|&partner| partner >= from_row));
                 left.resize(right.len(), row as u32);
-                if left.len() >= FRAME_ROWS || row == last {
+                if left.len() >= PAIRS_AT_A_TIME || row == last {
                     let [left, right] = [&mut left, &mut right].map(|rows| std::mem::take(rows).into());
                     let kept = test(Pairs { left, right, whole: false })?;
                     kept.left.values().iter().for_each(|&row| matched.set_bit(row as usize, true));
                 }
             }
             open.retain(|&row| !matched.get_bit(row) && self.of(ids[row]).len() > tries.end);
-            tries = tries.end..tries.end + tries.end.min(FRAME_ROWS);
+            tries = tries.end..tries.end + tries.end.min(PAIRS_AT_A_TIME);
         }
         Ok(())
     }
@@ -372,7 +442,6 @@ impl Repeats {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-    use std::sync::Arc;
 
     use arrow::array::Int64Array;
     use ballpark_error::Error;

@@ -1,24 +1,27 @@
-//! Where the columns and the rows of a recipe's steps come from.
+//! Where the columns and the rows of a worker plan's steps come from.
 
-use ballpark_plan::{JoinKind, Reach, Recipe, Right, Step};
+use ballpark_plan::{Join, JoinKind, Reach, Right, Step, WorkerPlan};
 use ballpark_sql::Scalar;
 use itertools::Itertools;
 
 /// The columns of a step that count the rows which were folded into each of its own.
-pub fn count_columns(recipe: &Recipe, step: &Step) -> Vec<usize> {
+pub fn count_columns(worker_plan: &WorkerPlan, step: &Step) -> Vec<usize> {
     match step {
         Step::Scan { .. } => Vec::new(),
-        Step::Filter { input, .. } => count_columns(recipe, input),
+        Step::Filter { input, .. } => count_columns(worker_plan, input),
         Step::Fold { input, keys, sums, .. } => {
-            let below = count_columns(recipe, input);
+            let below = count_columns(worker_plan, input);
             let is_count = |value: &Scalar| value.as_column().is_some_and(|at| below.contains(&at));
             let of_sums =
                 sums.iter().map(|sum| sum.terms.iter().flat_map(|term| &term.factors).all(is_count));
             keys.iter().map(is_count).chain(of_sums).positions(|is_count| is_count).collect()
         }
         Step::Join(join) => {
-            let (mut both, left) = (count_columns(recipe, &join.left), join.left.types(recipe).len());
-            both.extend(count_columns(recipe, join.right.rows(recipe)).into_iter().map(|at| left + at));
+            let (mut both, left) =
+                (count_columns(worker_plan, &join.left), join.left.types(worker_plan).len());
+            both.extend(
+                count_columns(worker_plan, join.right.rows(worker_plan)).into_iter().map(|at| left + at),
+            );
             join.columns.iter().positions(|at| both.contains(at)).collect()
         }
     }
@@ -60,53 +63,59 @@ pub fn needs_whole_keys(step: &Step) -> bool {
 }
 
 /// A value of a step's rows, as one of the rows of its driver's scan, unless something else goes into it.
-pub fn at_scan<'a>(recipe: &Recipe, step: &'a Step, value: &Scalar) -> Option<(Scalar, &'a [usize])> {
+pub fn at_scan<'a>(
+    worker_plan: &WorkerPlan,
+    step: &'a Step,
+    value: &Scalar,
+) -> Option<(Scalar, &'a [usize])> {
     match step {
         Step::Scan { columns, .. } => Some((value.clone(), columns)),
-        Step::Filter { input, .. } => value.as_column().and_then(|_| at_scan(recipe, input, value)),
-        Step::Fold { input, keys, .. } => at_scan(recipe, input, keys.get(value.as_column()?)?),
+        Step::Filter { input, .. } => value.as_column().and_then(|_| at_scan(worker_plan, input, value)),
+        Step::Fold { input, keys, .. } => at_scan(worker_plan, input, keys.get(value.as_column()?)?),
         Step::Join(join) => {
-            let at =
-                Some(join.columns[value.as_column()?]).filter(|&at| at < join.left.types(recipe).len())?;
-            at_scan(recipe, &join.left, &Scalar::column(at, value.data_type().clone()))
+            let at = Some(join.columns[value.as_column()?])
+                .filter(|&at| at < join.left.types(worker_plan).len())?;
+            at_scan(worker_plan, &join.left, &Scalar::column(at, value.data_type().clone()))
         }
     }
 }
 
 /// The one input that a column of a step is made from.
-pub fn input_of(recipe: &Recipe, step: &Step, column: usize) -> Option<usize> {
+pub fn input_of(worker_plan: &WorkerPlan, step: &Step, column: usize) -> Option<usize> {
     match step {
         Step::Scan { input, .. } => Some(*input),
-        Step::Filter { input, .. } => input_of(recipe, input, column),
+        Step::Filter { input, .. } => input_of(worker_plan, input, column),
         Step::Fold { input, .. } if input.joins().is_empty() => Some(input.driver()),
         Step::Fold { input, keys, .. } => keys
             .get(column)?
             .columns()
             .iter()
-            .map(|&at| input_of(recipe, input, at))
+            .map(|&at| input_of(worker_plan, input, at))
             .all_equal_value()
             .ok()?,
-        Step::Join(join) => match join.columns[column].checked_sub(join.left.types(recipe).len()) {
-            None => input_of(recipe, &join.left, join.columns[column]),
-            Some(at) => input_of(recipe, join.right.rows(recipe), at),
+        Step::Join(join) => match join.columns[column].checked_sub(join.left.types(worker_plan).len()) {
+            None => input_of(worker_plan, &join.left, join.columns[column]),
+            Some(at) => input_of(worker_plan, join.right.rows(worker_plan), at),
         },
     }
 }
 
 /// The column of the driver's table that a value is, unchanged.
-pub fn stored_column(recipe: &Recipe, step: &Step, value: &Scalar) -> Option<usize> {
-    let (value, columns) = at_scan(recipe, step, value)?;
+pub fn stored_column(worker_plan: &WorkerPlan, step: &Step, value: &Scalar) -> Option<usize> {
+    let (value, columns) = at_scan(worker_plan, step, value)?;
     Some(columns[value.as_column()?])
 }
 
+/// The join that probes a lookup.
+pub fn join_of(worker_plan: &WorkerPlan, lookup: usize) -> Option<&Join> {
+    let trees = worker_plan.lookups.iter().map(|of| &of.rows).chain([&worker_plan.rows]);
+    trees.flat_map(Step::joins).find(|it| matches!(it.right, Right::Lookup(at) if at == lookup))
+}
+
 /// The columns of a lookup that its join reads, in order. Its keys are seldom among them.
-pub fn returned_columns(recipe: &Recipe, lookup: usize) -> Vec<usize> {
-    let trees = recipe.lookups.iter().map(|of| &of.rows).chain([&recipe.rows]);
-    let Some(join) =
-        trees.flat_map(Step::joins).find(|it| matches!(it.right, Right::Lookup(at) if at == lookup))
-    else {
-        return Vec::new();
-    };
-    let (left, tested) = (join.left.types(recipe).len(), join.condition.iter().flat_map(|it| it.columns()));
+pub fn returned_columns(worker_plan: &WorkerPlan, lookup: usize) -> Vec<usize> {
+    let Some(join) = join_of(worker_plan, lookup) else { return Vec::new() };
+    let (left, tested) =
+        (join.left.types(worker_plan).len(), join.condition.iter().flat_map(|it| it.columns()));
     join.columns.iter().chain(tested).filter_map(|at| at.checked_sub(left)).sorted().dedup().collect()
 }

@@ -7,34 +7,31 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use ballpark_error::{Error, Result};
 use ballpark_finalize::Stop;
-use ballpark_plan::{Lookup, Recipe, Source, Step};
-use ballpark_sql::{Edition, Input, Scalar};
-use ballpark_storage::{PartitionId, Position, SegmentId, positions_of_partition};
+use ballpark_plan::{Lookup, Source, Step, WorkerPlan};
+use ballpark_sql::{Input, Scalar};
+use ballpark_storage::{PartitionId, Position, SegmentVersion, positions_of_partition};
 use bytes::Bytes;
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::dictionary::is_integer;
-use crate::directory::Directory;
 use crate::fold::merge_pieces;
 use crate::frame::{Frame, key_of, pack, unpack};
 use crate::join::Index;
-use crate::lineage::{count_columns, multiplying_inputs, returned_columns};
+use crate::lineage::{at_scan, count_columns, join_of, returned_columns};
 use crate::partitioned::Remote;
 use crate::perfect::PerfectTable;
-use crate::sample::{Batch, HeavyKeys, OutlierKeys, Sizer, large_keys};
-use crate::sieve::Sieve;
+use crate::sample::{Batch, HeavyKeys, OutlierKeys, Sizer};
+use crate::sieve::KeySieve;
 use crate::steps::Sink;
+use crate::versions::Versions;
 use crate::{Counts, Program, Segments};
 
 /// A gathered partition is read in pieces of about this many rows, which bounds its aligned joins' memory.
 const GATHER_ROWS: u64 = 4 << 20;
 
-/// A sought table is held in memory only if a worker's memory is so many times as large.
-const DIRECTORIES: usize = 24;
-
-/// For an input: how many rows of it are read, and in which segments.
-pub type Read<'a> = &'a dyn Fn(usize) -> (u64, Vec<SegmentId>);
+/// For an input: how many live rows of it are read, and in which segments.
+pub type Read<'a> = &'a dyn Fn(usize) -> (u64, Vec<SegmentVersion>);
 
 /// A lookup that is ready. Queries may share one.
 pub struct Prepared {
@@ -42,17 +39,16 @@ pub struct Prepared {
     pub(crate) identity: u128,
     /// How many it was made of, wherever they are.
     pub(crate) rows: u64,
-    /// Of all its rows; or if it is sought, of those of its large keys.
     pub(crate) index: Index,
     /// In its place, if its keys suit one. With it come the numbers of its columns.
     pub(crate) perfect: Option<(PerfectTable, Vec<usize>)>,
+    /// In an ASOF JOIN it finds the partners, and the index only holds their columns.
+    pub(crate) versions: Option<Versions>,
     pub(crate) heavy: HeavyKeys,
     /// If it is of outliers, what their sizes are relative to.
     pub(crate) counts: Vec<Counts>,
     /// If it was gathered: for each key that is an integer, what the driver's scan can sift its rows by.
-    pub(crate) sieves: Vec<Option<Sieve>>,
-    /// If it is sought, and suits one.
-    pub(crate) directory: Option<Directory>,
+    pub(crate) sieves: Vec<Option<KeySieve>>,
     /// If it is partitioned. It then has no rows here.
     pub(crate) remote: Option<Remote>,
 }
@@ -64,30 +60,28 @@ impl Prepared {
             rows: 0,
             index,
             perfect: None,
+            versions: None,
             heavy,
             counts: Vec::new(),
             sieves: Vec::new(),
-            directory: None,
             remote: None,
         }
     }
 
-    /// `others` is the most rows of a key that is not among these.
     fn of_rows(
-        recipe: &Recipe,
+        worker_plan: &WorkerPlan,
         lookup: &Lookup,
         (columns, rows): (Vec<ArrayRef>, usize),
-        others: Option<f32>,
         stop: Stop,
     ) -> Result<Self> {
         let index = Index::new(columns, rows, &lookup.keys, stop)?;
         stop()?;
-        let key_rows = index.weights(&count_columns(recipe, &lookup.rows), |_| 1.0)?;
-        let heavy = HeavyKeys::by_rows(&key_rows, others, |ids| index.hashes(ids, &lookup.keys))?;
+        let key_rows = index.weights(&count_columns(worker_plan, &lookup.rows), |_| 1.0)?;
+        let heavy = HeavyKeys::by_rows(&key_rows, |ids| index.hashes(ids, &lookup.keys))?;
         Ok(Self { rows: rows as u64, ..Self::of(index, heavy) })
     }
 
-    fn of_outliers(pieces: Vec<OutlierKeys>, inputs: usize) -> Result<Self> {
+    pub(crate) fn of_outliers(pieces: Vec<OutlierKeys>, inputs: usize) -> Result<Self> {
         let mut counts = vec![Counts::default(); inputs];
         pieces.iter().for_each(|piece| Counts::add_all(&mut counts, &piece.counts));
         let heavy = HeavyKeys::new(1.0, pieces.into_iter().flat_map(|piece| piece.excess));
@@ -96,30 +90,24 @@ impl Prepared {
 
     pub fn bytes(&self) -> usize {
         let perfect = self.perfect.as_ref().map_or(0, |(table, _)| table.bytes());
-        self.index.bytes()
-            + perfect
-            + self.heavy.bytes()
-            + self.directory.as_ref().map_or(0, Directory::bytes)
+        self.index.bytes() + perfect + self.heavy.bytes() + self.versions.as_ref().map_or(0, Versions::bytes)
     }
-}
-
-/// `None` if some of the table's segments have been ruled out.
-pub(crate) fn whole_edition(recipe: &Recipe, input: usize, segments: &Segments) -> Option<Edition> {
-    let rows: u64 = segments[input].iter().map(|segment| segment.info().rows).sum();
-    Some(recipe.inputs[input].edition).filter(|edition| edition.rows == rows)
 }
 
 impl Program {
     /// Equal for two lookups, of any queries, only if their indexes are the same.
     pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> Result<u128> {
         let read = |input: usize| {
-            let infos = || segments[input].iter().map(|segment| segment.info());
-            (infos().map(|info| info.rows).sum(), infos().map(|info| info.id).collect())
+            let each = || segments[input].iter();
+            (
+                each().map(|segment| segment.live_rows()).sum(),
+                each().map(|segment| segment.version()).collect(),
+            )
         };
         let mut hash = Xxh3::new();
         self.describe_lookup(lookup, &read, &mut hash)?;
         // An index that was itself built with another is as fresh as that one.
-        for inner in self.recipe().lookups[lookup].rows.lookups() {
+        for inner in self.worker_plan().lookups[lookup].rows.lookups() {
             self.lookups[inner].get().map(|inner| inner.identity).hash(&mut hash);
         }
         Ok(hash.digest128())
@@ -127,64 +115,47 @@ impl Program {
 
     /// All that a lookup's index depends on, but for the lookups that it probes. Every key of an index is made here.
     pub(crate) fn describe_lookup(&self, lookup: usize, read: Read, hash: &mut Xxh3) -> Result<()> {
-        let recipe = self.recipe();
+        let worker_plan = self.worker_plan();
         // Each field is named, so that a new one cannot be left out by oversight.
-        let of @ Lookup { rows, keys, source, is_of_outliers, expected_rows: _ } = &recipe.lookups[lookup];
-        let ranges = (*source == Source::Partitioned).then(|| of.ranges(recipe.partitions));
-        let shape = (rows, keys, source, is_of_outliers, returned_columns(recipe, lookup));
-        postcard::to_stdvec(&(shape, recipe.partitions, ranges)).map_err(Error::bug)?.hash(hash);
+        let of @ Lookup { rows, keys, source, is_of_outliers, expected_rows: _ } =
+            &worker_plan.lookups[lookup];
+        let ranges = (*source == Source::Partitioned).then(|| of.ranges(worker_plan.partitions));
+        let asof = join_of(worker_plan, lookup).and_then(|join| join.asof.as_ref());
+        let order = asof.map(|asof| (&asof.right, asof.looks_ahead));
+        let shape = (rows, keys, source, is_of_outliers, order, returned_columns(worker_plan, lookup));
+        postcard::to_stdvec(&(shape, worker_plan.partitions, ranges)).map_err(Error::bug)?.hash(hash);
         for input in rows.aligned_inputs() {
             let (Input { edition, types, alias: _, table: _ }, (held, segments)) =
-                (&recipe.inputs[input], read(input));
+                (&worker_plan.inputs[input], read(input));
+            if let Some(widening) = worker_plan.widening_of(input) {
+                let partners = widening.edges.iter().map(|edge| worker_plan.inputs[edge.partner].edition);
+                (postcard::to_stdvec(widening).map_err(Error::bug)?, Vec::from_iter(partners)).hash(hash);
+            }
             // An index of a whole table may outlive a compaction.
-            match held == edition.rows && recipe.depends_on_rows_alone(lookup) {
+            match held == edition.rows && worker_plan.depends_on_rows_alone(lookup) {
                 true => (types, Ok::<_, ()>(edition)).hash(hash),
                 false => (types, Err::<(), _>(segments)).hash(hash),
             }
         }
         if *is_of_outliers {
             let sizer = Sizer { program: self, stop: &|| Ok(()) };
-            (sizer.digest(rows.driver())?, recipe.inputs.len()).hash(hash);
+            let sized = Vec::from_iter(worker_plan.sizings[rows.driver()].columns.iter().map(|it| it.0));
+            (sizer.digest(rows.driver())?, sized, worker_plan.inputs.len()).hash(hash);
         }
         Ok(())
     }
 
-    /// Indexes a side whose segments the worker keeps: all of a small one, or the large keys of one that is
-    /// sought. The lookups that it probes are already set. `kept` are others, of which it may inherit a directory.
-    pub fn prepare_cached(
-        &self,
-        lookup: usize,
-        segments: &Segments,
-        kept: &[Arc<Prepared>],
-        stop: Stop,
-    ) -> Result<Arc<Prepared>> {
-        let (recipe, runner) = (self.recipe(), self.runner(segments, stop));
-        let of = &recipe.lookups[lookup];
+    /// Indexes a side whose segments the worker keeps. The lookups that it probes are already set.
+    pub fn prepare_cached(&self, lookup: usize, segments: &Segments, stop: Stop) -> Result<Arc<Prepared>> {
+        let (worker_plan, runner) = (self.worker_plan(), self.runner(stop));
+        let of = &worker_plan.lookups[lookup];
         if of.is_of_outliers {
             let outliers = self.outliers(of, segments, &[0..=Position::MAX], stop)?;
-            return Prepared::of_outliers(vec![outliers], recipe.inputs.len()).map(Arc::new);
+            return Prepared::of_outliers(vec![outliers], worker_plan.inputs.len()).map(Arc::new);
         }
-        let read = |home, sought| {
-            let batch = Batch::at(&of.rows, segments, home).of(of.rows.driver(), sought, None)?;
-            runner.collect(&of.rows, |sink| runner.run(&of.rows, &batch, sink))
-        };
-        if of.source != Source::Sought {
-            return self.index_all(lookup, read(Some(0..=Position::MAX), Vec::new())?, stop).map(Arc::new);
-        }
-        let (mut large, mut others) = (Vec::new(), 1.0);
-        for input in [of.rows.driver()].into_iter().chain(multiplying_inputs(&of.rows)) {
-            let (keys, rows) = large_keys(&segments[input], recipe.partitions, stop)?;
-            large.extend(keys.into_iter().map(|position| (position, None)));
-            others *= rows as f32;
-        }
-        let directory = Directory::of(recipe, of, segments, ballpark_memory::total() / DIRECTORIES);
-        if let Some(directory) = &directory {
-            directory.inherit(kept.iter().filter_map(|prepared| prepared.directory.as_ref()))?;
-        }
-        Ok(Arc::new(Prepared {
-            directory,
-            ..Prepared::of_rows(recipe, of, read(None, large)?, Some(others), stop)?
-        }))
+        let all = Batch::at(&of.rows, segments, 0..=Position::MAX).of(of.rows.driver(), Vec::new(), None)?;
+        let rows = runner.collect(&of.rows, |sink| runner.run(&of.rows, &all, sink))?;
+        self.index_all(lookup, rows, stop).map(Arc::new)
     }
 
     fn index_all(
@@ -193,15 +164,20 @@ impl Program {
         (columns, rows): (Vec<ArrayRef>, usize),
         stop: Stop,
     ) -> Result<Prepared> {
-        let of = &self.recipe().lookups[lookup];
+        let of = &self.worker_plan().lookups[lookup];
+        if let Some(asof) = join_of(self.worker_plan(), lookup).and_then(|join| join.asof.as_ref()) {
+            let versions = Some(Versions::new(asof, &columns, rows, &of.keys, stop)?);
+            let unkeyed = Prepared::of(Index::of_runs(columns, &[]), HeavyKeys::new(1.0, []));
+            return Ok(Prepared { rows: rows as u64, versions, ..unkeyed });
+        }
         let keys: Vec<_> = of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?;
         match self.perfect_table(lookup, &keys, &columns, stop)? {
             Some(table) => Ok(Prepared {
                 rows: rows as u64,
-                perfect: Some((table, returned_columns(self.recipe(), lookup))),
+                perfect: Some((table, returned_columns(self.worker_plan(), lookup))),
                 ..Prepared::of(Index::new(Vec::new(), 0, &[], stop)?, HeavyKeys::new(1.0, []))
             }),
-            None => Prepared::of_rows(self.recipe(), of, (columns, rows), None, stop),
+            None => Prepared::of_rows(self.worker_plan(), of, (columns, rows), stop),
         }
     }
 
@@ -213,15 +189,15 @@ impl Program {
         columns: &[ArrayRef],
         stop: Stop,
     ) -> Result<Option<PerfectTable>> {
-        let recipe = self.recipe();
-        if !count_columns(recipe, &recipe.lookups[lookup].rows).is_empty() {
+        let worker_plan = self.worker_plan();
+        if !count_columns(worker_plan, &worker_plan.lookups[lookup].rows).is_empty() {
             return Ok(None);
         }
-        let returned = returned_columns(recipe, lookup).into_iter().map(|at| columns[at].clone());
+        let returned = returned_columns(worker_plan, lookup).into_iter().map(|at| columns[at].clone());
         PerfectTable::of(keys, &returned.collect_vec(), stop)
     }
 
-    fn outliers(
+    pub(crate) fn outliers(
         &self,
         of: &Lookup,
         segments: &Segments,
@@ -231,8 +207,10 @@ impl Program {
         let Step::Scan { input, columns, .. } = &of.rows else {
             return Err(Error::bug("outliers are not of one table"));
         };
-        let mut outliers =
-            OutlierKeys { excess: Vec::new(), counts: vec![Counts::default(); self.recipe().inputs.len()] };
+        let mut outliers = OutlierKeys {
+            excess: Vec::new(),
+            counts: vec![Counts::default(); self.worker_plan().inputs.len()],
+        };
         for (segment, positions) in segments[*input].iter().cartesian_product(at) {
             let rows = segment.rows_of_slice(positions)?;
             if !rows.is_empty() {
@@ -255,7 +233,7 @@ impl Program {
         segments: &Segments,
         stop: Stop,
     ) -> Result<Bytes> {
-        let of = &self.recipe().lookups[lookup];
+        let of = &self.worker_plan().lookups[lookup];
         if of.is_of_outliers {
             let positions =
                 which.iter().map(|&partition| positions_of_partition(partition, partitions)).collect_vec();
@@ -264,7 +242,7 @@ impl Program {
                 .map_err(Error::bug);
         }
         let read = |sink: Sink| self.read_partitions(&of.rows, (partitions, which), (segments, stop), sink);
-        let (columns, rows) = self.runner(segments, stop).collect(&of.rows, read)?;
+        let (columns, rows) = self.runner(stop).collect(&of.rows, read)?;
         pack(&columns, rows)
     }
 
@@ -276,20 +254,21 @@ impl Program {
         (segments, stop): (&Segments, Stop),
         sink: Sink,
     ) -> Result<()> {
-        let runner = self.runner(segments, stop);
+        let runner = self.runner(stop);
         for &partition in which {
             let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
             let rows: u64 = all
                 .map(|segment| segment.info())
                 .filter(|info| info.overlaps(PartitionId::new(partition, partitions)))
                 .map(|info| {
-                    info.rows * u64::from(info.partition.map_or(1, |own| own.of)) / u64::from(partitions)
+                    info.stored_rows * u64::from(info.partition.map_or(1, |own| own.of))
+                        / u64::from(partitions)
                 })
                 .sum();
             let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
             for piece in 0..pieces {
                 let positions = positions_of_partition(partition * pieces + piece, partitions * pieces);
-                let batch = Batch::at(step, segments, Some(positions)).of(step.driver(), Vec::new(), None)?;
+                let batch = Batch::at(step, segments, positions).of(step.driver(), Vec::new(), None)?;
                 runner.run(step, &batch, sink)?;
             }
         }
@@ -298,23 +277,26 @@ impl Program {
 
     pub(crate) fn of_gathered_outliers(&self, pieces: &[Bytes]) -> Result<Prepared> {
         let pieces = pieces.iter().map(|piece| postcard::from_bytes(piece).map_err(Error::bug));
-        Prepared::of_outliers(pieces.try_collect()?, self.recipe().inputs.len())
+        Prepared::of_outliers(pieces.try_collect()?, self.worker_plan().inputs.len())
     }
 
     pub fn prepare_gathered(&self, lookup: usize, pieces: &[Bytes], stop: Stop) -> Result<Arc<Prepared>> {
-        let of = &self.recipe().lookups[lookup];
+        let of = &self.worker_plan().lookups[lookup];
         if of.is_of_outliers {
             return self.of_gathered_outliers(pieces).map(Arc::new);
         }
         let open = |piece| {
             stop().and_then(|()| unpack(piece)).map(|(columns, rows)| Frame::new(columns, vec![0; rows]))
         };
-        let (columns, rows) = merge_pieces(self.recipe(), &of.rows, pieces.iter().map(open))?;
-        let sieve = |key: &Scalar| {
+        let (columns, rows) = merge_pieces(self.worker_plan(), &of.rows, pieces.iter().map(open))?;
+        let sieve = |(at, key): (usize, &Scalar)| {
             stop()?;
-            is_integer(key.data_type()).then(|| Sieve::of_keys(&key_of(&columns, rows, key)?)).transpose()
+            let join = join_of(self.worker_plan(), lookup).filter(|_| is_integer(key.data_type()));
+            let probed_by =
+                join.and_then(|join| at_scan(self.worker_plan(), &join.left, &join.left_keys[at]));
+            probed_by.map(|(by, _)| KeySieve::of(&key_of(&columns, rows, key)?, &by)).transpose()
         };
-        let sieves = of.keys.iter().map(sieve).collect::<Result<_>>()?;
+        let sieves = of.keys.iter().enumerate().map(sieve).collect::<Result<_>>()?;
         Ok(Arc::new(Prepared { sieves, ..self.index_all(lookup, (columns, rows), stop)? }))
     }
 

@@ -7,14 +7,16 @@
 use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int16Array, Int32Array, Int64Array,
+};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{
     ArrowNativeType, ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int16Type,
     Int32Type, Int64Type,
 };
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_plan::Polynomial;
 use ballpark_sql::{EXACT_SUM, Scalar};
 use ballpark_storage::{mapped, vectorized};
@@ -29,6 +31,13 @@ pub enum Numbers {
     Narrow(ScalarBuffer<i64>),
     Wide(ScalarBuffer<i128>),
     Float(ScalarBuffer<f64>),
+}
+
+/// What a count of rows adds. It is known by its address, so that nobody need read it.
+static ONES: LazyLock<ScalarBuffer<i64>> = LazyLock::new(|| vec![1; FRAME_ROWS].into());
+
+pub fn are_ones(values: &[i64]) -> bool {
+    values.as_ptr() == ONES.as_ptr()
 }
 
 pub fn overflow() -> Error {
@@ -58,7 +67,9 @@ impl Numbers {
             DataType::Float16 | DataType::Float32 => Self::of(&cast(array, &DataType::Float64)?)?,
             DataType::UInt64 => Self::of(&cast(array, &EXACT_SUM)?)?,
             of if of.is_integer() || of.is_null() => Self::of(&cast(array, &DataType::Int64)?)?,
-            other => return Err(Error::user("unsupported", format!("cannot sum values of type {other}"))),
+            other => {
+                return Err(Error::user(Code::Unsupported, format!("cannot sum values of type {other}")));
+            }
         })
     }
 
@@ -71,13 +82,12 @@ impl Numbers {
     }
 
     /// Evaluates a polynomial on `rows` rows, given a way to evaluate its factors.
-    pub fn evaluate(
-        polynomial: &Polynomial,
+    pub fn evaluate<'a>(
+        polynomial: &'a Polynomial,
         rows: usize,
-        mut factor: impl FnMut(&Scalar) -> Result<ArrayRef>,
+        mut factor: impl FnMut(&'a Scalar) -> Result<ArrayRef>,
     ) -> Result<Self> {
         if polynomial.is_one() {
-            static ONES: LazyLock<ScalarBuffer<i64>> = LazyLock::new(|| vec![1; FRAME_ROWS].into());
             return Ok(Self::Narrow(if rows <= FRAME_ROWS {
                 ONES.slice(0, rows)
             } else {
@@ -98,8 +108,8 @@ impl Numbers {
         if !polynomial.is_exact() {
             return Ok(Self::Float(add_floats(&terms, rows).into()));
         }
-        if terms.iter().map(Product::largest).sum::<f64>() < NARROW_LIMIT {
-            return Ok(Self::Narrow(add_narrow(&terms, rows).into()));
+        if let Some(sum) = add_narrow(&terms, rows) {
+            return Ok(Self::Narrow(sum.into()));
         }
         Ok(Self::narrowest(add_wide(&terms, rows).ok_or_else(overflow)?.into()))
     }
@@ -142,10 +152,27 @@ impl Numbers {
         }
     }
 
+    /// The same in as few bytes as [`Self::of`] takes, for another node. Most groups are small, if there are many.
+    pub fn into_narrowest_array(self) -> ArrayRef {
+        match (&self, self.largest()) {
+            (Self::Narrow(values), ..=32_767.0) => {
+                Arc::new(Int16Array::from(mapped(values, |value| value as i16)))
+            }
+            (Self::Narrow(values), ..=2_147_483_647.0) => {
+                Arc::new(Int32Array::from(mapped(values, |value| value as i32)))
+            }
+            _ => self.into_array(),
+        }
+    }
+
     /// No value is larger in magnitude. Infinite unless the numbers are narrow.
     pub fn largest(&self) -> f64 {
         match self {
-            Self::Narrow(values) => magnitude_bits(values) as f64 + 1.0,
+            Self::Narrow(values) if are_ones(values) => 1.0,
+            Self::Narrow(values) => vectorized(
+                #[inline(always)]
+                || magnitude_bits(values) as f64 + 1.0,
+            ),
             _ => f64::INFINITY,
         }
     }
@@ -160,7 +187,7 @@ impl Numbers {
 
     pub fn floats(&self) -> Cow<'_, [f64]> {
         match self {
-            Self::Narrow(values) => values.iter().map(|&value| value as f64).collect(),
+            Self::Narrow(values) => mapped(values, |value| value as f64).into(),
             Self::Wide(values) => values.iter().map(|&value| value as f64).collect(),
             Self::Float(values) => Cow::Borrowed(values),
         }
@@ -174,7 +201,7 @@ fn zero_nulls<T: ArrowNativeType>(values: Vec<T>, array: &dyn Array) -> ScalarBu
     }
 }
 
-fn zero_unless<T: ArrowNativeType>(mut values: Vec<T>, keep: &BooleanBuffer) -> Vec<T> {
+pub fn zero_unless<T: ArrowNativeType>(mut values: Vec<T>, keep: &BooleanBuffer) -> Vec<T> {
     vectorized(
         #[inline(always)]
         || {
@@ -197,48 +224,73 @@ struct Product {
     factors: Vec<Numbers>,
 }
 
-impl Product {
-    fn largest(&self) -> f64 {
-        self.factors.iter().map(Numbers::largest).product::<f64>() * (self.coefficient as f64).abs().max(1.0)
-    }
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+/// At least the magnitude of every value, less one.
+#[inline(always)]
 fn magnitude_bits(values: &[i64]) -> i64 {
     values.iter().fold(0, |bits, &value| bits | (value ^ (value >> 63)))
 }
 
-/// In blocks, so that a product never leaves the nearest cache.
+/// `None` unless 64 bits are sure to do. It goes by blocks, so that a factor is measured and used while it is in the nearest cache.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn add_narrow(terms: &[Product], rows: usize) -> Vec<i64> {
+fn add_narrow(terms: &[Product], rows: usize) -> Option<Vec<i64>> {
     const BLOCK: usize = 512;
-    let (mut sum, mut product) = (vec![0; rows], [0; BLOCK]);
-    for (first, sum) in (0..).step_by(BLOCK).zip(sum.chunks_mut(BLOCK)) {
+    let (mut sums, mut product) = (Vec::with_capacity(rows), [0; BLOCK]);
+    for first in (0..rows).step_by(BLOCK) {
+        let (end, mut bound) = (rows.min(first + BLOCK), 0.0);
+        sums.resize(end, 0_i64);
+        let sum = &mut sums[first..];
         for term in terms {
-            let mut factors = term.factors.iter().map(|factor| match factor {
-                Numbers::Narrow(values) => &values[first..],
-                _ => unreachable!("only narrow numbers have a bound"),
-            });
-            let coefficient = term.coefficient as i64;
-            let Some(mut values) = factors.next() else {
-                sum.iter_mut().for_each(|sum| *sum += coefficient);
-                continue;
-            };
-            if let Some(second) = factors.next() {
-                for (product, a, b) in izip!(&mut product, values, second) {
-                    *product = a.wrapping_mul(*b);
-                }
-                for more in factors {
-                    izip!(&mut product, more).for_each(|(product, by)| *product = product.wrapping_mul(*by));
-                }
-                values = &product;
+            let coefficient = i64::try_from(term.coefficient).ok()?;
+            let (mut largest, mut so_far): (f64, Option<&[i64]>) = ((coefficient as f64).abs(), None);
+            if term.factors.is_empty() {
+                sum.iter_mut().for_each(|sum| *sum = sum.wrapping_add(coefficient));
             }
-            for (sum, value) in sum.iter_mut().zip(values) {
-                *sum += coefficient * value;
+            for (at, factor) in term.factors.iter().enumerate() {
+                let Numbers::Narrow(values) = factor else { return None };
+                let values = &values[first..end];
+                let bits = match (term.factors.len() - at, at) {
+                    (1, 0) => add_times(sum, values, coefficient),
+                    (1, _) => add_products(sum, so_far.unwrap_or(&product), values, coefficient),
+                    (_, 0) => magnitude_bits(so_far.insert(values)),
+                    _ => {
+                        if let Some(first) = so_far.take() {
+                            product[..first.len()].copy_from_slice(first);
+                        }
+                        izip!(&mut product, values)
+                            .for_each(|(product, by)| *product = product.wrapping_mul(*by));
+                        magnitude_bits(values)
+                    }
+                };
+                largest *= bits as f64 + 1.0;
             }
+            bound += largest;
+        }
+        if bound >= NARROW_LIMIT || bound.is_nan() {
+            return None;
         }
     }
-    sum
+    Some(sums)
+}
+
+/// These two return the [`magnitude_bits`] of `values`.
+#[inline(always)]
+fn add_times(sums: &mut [i64], values: &[i64], times: i64) -> i64 {
+    let mut bits = 0;
+    for (sum, &value) in sums.iter_mut().zip(values) {
+        *sum = sum.wrapping_add(times.wrapping_mul(value));
+        bits |= value ^ (value >> 63);
+    }
+    bits
+}
+
+#[inline(always)]
+fn add_products(sums: &mut [i64], others: &[i64], values: &[i64], times: i64) -> i64 {
+    let mut bits = 0;
+    for ((sum, &other), &value) in sums.iter_mut().zip(others).zip(values) {
+        *sum = sum.wrapping_add(times.wrapping_mul(other).wrapping_mul(value));
+        bits |= value ^ (value >> 63);
+    }
+    bits
 }
 
 fn add_wide(terms: &[Product], rows: usize) -> Option<Vec<i128>> {
@@ -253,6 +305,7 @@ fn add_wide(terms: &[Product], rows: usize) -> Option<Vec<i128>> {
     Some(sum)
 }
 
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn add_floats(terms: &[Product], rows: usize) -> Vec<f64> {
     let mut sum = vec![0.0; rows];
     for term in terms {
@@ -262,7 +315,7 @@ fn add_floats(terms: &[Product], rows: usize) -> Vec<f64> {
         }
         // A NULL was read as zero, but zero times infinity is not nothing.
         for nulls in term.arrays.iter().filter_map(|array| array.nulls()) {
-            (!nulls.inner()).set_indices().for_each(|row| product[row] = 0.0);
+            product = zero_unless(product, nulls.inner());
         }
         sum.iter_mut().zip(&product).for_each(|(sum, product)| *sum += product);
     }
@@ -288,7 +341,7 @@ mod tests {
         assert_eq!(product_of(&[vec![Some(2), None], vec![Some(-5), Some(1)]]).unwrap(), [30, 0]);
         let huge = vec![Some(1 << 60)];
         assert_eq!(product_of(&[huge.clone(), huge.clone()]).unwrap(), [-3 << 120]);
-        assert_eq!(product_of(&[huge.clone(), huge.clone(), huge]).unwrap_err().code, "overflow");
+        assert_eq!(product_of(&[huge.clone(), huge.clone(), huge]).unwrap_err().code.as_str(), "overflow");
     }
 
     #[test]

@@ -26,19 +26,19 @@ impl Program {
         let (mut found, mut batch) =
             (Observation { keys: vec![(None, false); width], ..Observation::default() }, Batch::default());
         for segment in &segments[scan.rows.driver()] {
-            let partition = PilotScan::reader_of(segment.info().partition, self.recipe().partitions);
-            let rows = segment.info().rows;
+            let partition = PilotScan::reader_of(segment.info().partition, self.worker_plan().partitions);
+            let rows = segment.info().stored_rows;
             if partitions.contains(&partition) && scan.partitions.contains(&partition) {
                 let block = |at: u64| {
                     let (start, end) = (rows * at / BLOCKS, rows * (at + 1) / BLOCKS);
                     start as u32..start as u32 + ((end - start) as f64 * scan.share).ceil() as u32
                 };
                 let blocks = (0..BLOCKS).map(block).filter(|rows| !rows.is_empty());
-                found.read += blocks.clone().map(|rows| rows.len() as u64).sum::<u64>();
+                found.read += blocks.clone().map(|rows| segment.live_rows_in(&rows)).sum::<u64>();
                 batch.rows.push((segment.clone(), blocks.map(|rows| (rows, 0)).collect()));
             }
         }
-        self.runner(segments, stop).run(&scan.rows, &batch, &mut |frame| {
+        self.runner(stop).run(&scan.rows, &batch, &mut |frame| {
             found.merge(of_passing(&frame)?);
             Ok(())
         })?;

@@ -26,6 +26,9 @@ impl<'a> Reading<'a> {
     }
 
     pub fn fetch_batch(self, batch: &Batch, stop: Stop) -> Result<()> {
+        if batch.is_resident {
+            return Ok(());
+        }
         let cold = batch.rows.iter().filter_map(|(segment, rows)| {
             Some((self.unless_resident(segment)?, rows.iter().map(|(rows, _)| rows.clone()).collect()))
         });
@@ -35,7 +38,7 @@ impl<'a> Reading<'a> {
     fn unless_resident(self, segment: &Segment) -> Option<Projected<'_>> {
         let Step::Scan { filters, columns, .. } = self.scan else { return None };
         let tested = filters.iter().flat_map(|filter| match filter {
-            &Filter::Between { column, low, high } if segment.info().lies_between(column, low, high) => &[],
+            &Filter::Between { column, low, high } if segment.stats(column).lies_between(low, high) => &[],
             Filter::Between { column, .. } => std::slice::from_ref(column),
             Filter::Predicate(predicate) => predicate.columns(),
         });
@@ -61,7 +64,7 @@ pub fn each_fetched_batch(
     });
     let cold: Vec<_> = cold.collect();
     if cold.is_empty() {
-        return itinerary.each_batch(sample, read);
+        return itinerary.resident().each_batch(sample, read);
     }
     for (pair, part) in itinerary.by_zone(sample) {
         let mut rows = rows_due(step, &part, sample, stop)?;

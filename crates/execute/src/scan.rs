@@ -2,6 +2,7 @@
 //! first, and only those that are left are decoded.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
@@ -9,21 +10,23 @@ use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::{Filter, Polynomial};
 use ballpark_sql::Scalar;
-use ballpark_storage::{PAGE_VALUES, Rows, SegmentInfo};
+use ballpark_storage::{PAGE_VALUES, Rows, Segment};
 
 use crate::Counts;
 use crate::dictionary::key_integers;
 use crate::fold::{self, Shape};
 use crate::frame::{Frame, truths};
+use crate::fused::Fused;
 use crate::numbers::Numbers;
 use crate::sample::Batch;
-use crate::sieve::{KeyTest, Sieve};
+use crate::sieve::{KeySieve, KeyTest, Sieve};
 use crate::steps::Sink;
+use crate::tally::ALONE;
 use crate::texts::{self, Texts};
 
 /// Rows are read so many at a time that about this many pass the filters. A frame's columns, and what is computed from
 /// them, then leave most of a core's own cache to the groups.
-const PASSING_ROWS: usize = 4 << 10;
+const PASSING_ROWS: usize = 8 << 10;
 const MOST_SCANNED_ROWS: usize = 32 << 10;
 /// Long texts make them fewer.
 const MOST_SCANNED_BYTES: usize = 8 << 20;
@@ -38,6 +41,8 @@ pub struct Scan<'a> {
     /// Rows that fail one may be left out.
     pub tests: &'a [KeyTest<'a>],
     pub texts: Option<&'a Texts>,
+    /// It is offered the rows first, and those that it takes are not yielded.
+    pub fused: Option<&'a Fused<'a>>,
     /// How many rows to read at a time, by what the last of this input's rows yielded.
     pub at_a_time: &'a Cell<usize>,
 }
@@ -47,6 +52,8 @@ impl Scan<'_> {
         let mut counts = Counts::default();
         let at_a_time = self.at_a_time;
         at_a_time.set(at_a_time.get().max(PASSING_ROWS));
+        let are_alone =
+            batch.rows.first().is_some_and(|(_, ranges)| ranges.first().is_some_and(|it| it.1 == ALONE.0));
         let mut flush = |mut rows: Rows| {
             let scanned = rows.len();
             if let Some(sieve) = at {
@@ -57,11 +64,13 @@ impl Scan<'_> {
                 counts.covered += rows.len() as u64;
             }
             counts.read += rows.len() as u64;
-            for (at, filter) in self.filters.iter().enumerate() {
-                if !rows.is_empty() {
-                    rows = self.passing(&rows, at, filter)?;
-                }
+            let earlier = self.fused.map_or(0, Fused::earlier_filters);
+            rows = self.filtered(rows, 0..earlier)?;
+            if let Some(fused) = self.fused {
+                let passed = fused.take(&mut rows, are_alone)?;
+                (counts.passed, counts.fused) = (counts.passed + passed, counts.fused + passed);
             }
+            rows = self.filtered(rows, earlier..self.filters.len())?;
             counts.passed += rows.len() as u64;
             for test in self.tests {
                 rows = self.sifted(rows, test)?;
@@ -78,8 +87,8 @@ impl Scan<'_> {
             sink(frame)
         };
         let (mut rows, mut some, mut waiting, mut bytes) = (Rows::new(), Vec::new(), 0, 0);
-        for (segment, ranges) in &batch.rows {
-            let row_bytes = self.row_bytes(segment.info());
+        for (nth, (segment, ranges)) in batch.rows.iter().enumerate() {
+            let row_bytes = self.row_bytes(segment);
             for (range, draw) in ranges {
                 let mut start = range.start;
                 while start < range.end {
@@ -91,37 +100,48 @@ impl Scan<'_> {
                     let taken = (end - std::mem::replace(&mut start, end)) as usize;
                     (waiting, bytes) = (waiting + taken, bytes + taken * row_bytes);
                     if waiting >= at_a_time.get() || bytes >= MOST_SCANNED_BYTES {
-                        rows.push_labelled(segment, &some);
+                        rows.push_excerpted(segment, &some, batch.excerpt(nth));
                         some.clear();
                         flush(std::mem::take(&mut rows))?;
                         (waiting, bytes) = (0, 0);
                     }
                 }
             }
-            rows.push_labelled(segment, &some);
+            rows.push_excerpted(segment, &some, batch.excerpt(nth));
             some.clear();
         }
         flush(rows)?;
         Ok(counts)
     }
 
-    /// What it may decode of an average row. One, if that is too little to matter.
-    fn row_bytes(&self, segment: &SegmentInfo) -> usize {
-        if segment.bytes <= segment.rows * (MOST_SCANNED_BYTES / MOST_SCANNED_ROWS) as u64 {
-            return 1;
-        }
+    /// What it may decode of an average row, joined columns included. One, if that is too little to matter.
+    fn row_bytes(&self, segment: &Segment) -> usize {
         let tested = self.filters.iter().flat_map(|filter| match filter {
             Filter::Between { .. } => &[],
             Filter::Predicate(predicate) => predicate.columns(),
         });
-        let read = self.columns.iter().chain(tested).filter_map(|&column| segment.columns.get(column));
-        1 + read.map(|stats| stats.value_bytes as usize).sum::<usize>()
+        let read = self.columns.iter().chain(tested).map(|&column| segment.stats(column).value_bytes);
+        let bytes: usize = read.map(|bytes| bytes as usize).sum();
+        if bytes <= MOST_SCANNED_BYTES / MOST_SCANNED_ROWS { 1 } else { bytes }
+    }
+
+    fn filtered(&self, mut rows: Rows, filters: Range<usize>) -> Result<Rows> {
+        for at in filters {
+            if !rows.is_empty() {
+                rows = self.passing(&rows, at, &self.filters[at])?;
+            }
+        }
+        Ok(rows)
     }
 
     fn passing(&self, rows: &Rows, at: usize, filter: &Filter) -> Result<Rows> {
         match filter {
             Filter::Between { column, low, high } => rows.between(*column, *low, *high),
             Filter::Predicate(predicate) => {
+                let rows = &*predicate.candidates(rows)?;
+                if rows.is_empty() {
+                    return Ok(Rows::new());
+                }
                 if let &[column] = predicate.columns()
                     && self.types[column] == DataType::Utf8View
                 {
@@ -140,9 +160,14 @@ impl Scan<'_> {
         if rows.is_empty() || !record.may_pay() {
             return Ok(rows);
         }
-        let kept = match key.as_column() {
-            Some(at) => rows.passing(self.columns[at], |value| sieve.may_hold(value), false)?,
-            None => {
+        let kept = match (sieve, key.as_column()) {
+            (KeySieve::Dense(bitmap), _) => {
+                rows.passing(self.columns[key.columns()[0]], bitmap.test(), false)?
+            }
+            (KeySieve::Hashed(sieve), Some(at)) => {
+                rows.passing(self.columns[at], |value| sieve.may_hold(value), false)?
+            }
+            (KeySieve::Hashed(sieve), None) => {
                 let values = key_integers(&self.evaluate(&rows, key)?)?;
                 rows.filter(&BooleanBuffer::collect_bool(rows.len(), |row| sieve.may_hold(values[row])))
             }

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::ScalarBuffer;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Join, JoinKind, Reach, Recipe, Right, Source, Step};
+use ballpark_plan::{Join, JoinKind, Reach, Right, Source, Step, WorkerPlan};
 use ballpark_sql::Scalar;
-use ballpark_storage::positions;
 use itertools::{Itertools, izip};
 
 use crate::dictionary::{is_integer, key_integers};
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
+use crate::fused::Fused;
 use crate::join::Index;
 use crate::lineage::{at_scan, stored_column};
 use crate::partitioned::Owners;
@@ -26,31 +26,31 @@ use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
 use crate::texts::Texts;
 use crate::waste::Waste;
-use crate::{Counts, Prepared, Segments, Stop};
+use crate::{Counts, Prepared, Stop};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
 pub type Feed<'a> = &'a mut dyn FnMut(Sink) -> Result<()>;
 /// Gives its argument one batch after another.
 pub type Batches<'a> = &'a dyn Fn(&mut dyn FnMut(&Batch) -> Result<()>) -> Result<()>;
 
-/// An aligned, sought or partitioned join holds this many left rows, which is nearly always all of a batch's, before it reads their
+/// An aligned or partitioned join holds this many left rows, which is nearly always all of a batch's, before it reads their
 /// partners.
 const HELD_ROWS: usize = 256 << 10;
 
 /// What the steps of one task share.
 pub struct Runner<'a> {
-    recipe: &'a Recipe,
+    worker_plan: &'a WorkerPlan,
     lookups: Vec<Option<Arc<Prepared>>>,
     /// For each lookup, for each of its keys.
     records: Vec<Vec<Record>>,
     owners: Option<&'a dyn Owners>,
     waste: &'a Waste,
-    segments: &'a Segments,
     stop: Stop<'a>,
     /// At the owner of a key range, what the shuffled join yields.
     joined: RefCell<Option<Feed<'a>>>,
     counts: RefCell<Vec<Counts>>,
     texts: Option<&'a Texts>,
+    fused: Option<&'a Fused<'a>>,
     /// For each input: see [`Scan::at_a_time`].
     at_a_time: Vec<Cell<usize>>,
 }
@@ -76,27 +76,26 @@ impl<'a> Wanted<'a> {
 
 impl<'a> Runner<'a> {
     pub fn new(
-        recipe: &'a Recipe,
+        worker_plan: &'a WorkerPlan,
         lookups: Vec<Option<Arc<Prepared>>>,
         owners: Option<&'a dyn Owners>,
         waste: &'a Waste,
-        segments: &'a Segments,
         stop: Stop<'a>,
     ) -> Self {
-        let counts = vec![Counts::default(); recipe.inputs.len()].into();
-        let records = recipe.lookups.iter().map(|of| vec![Record::default(); of.keys.len()]).collect();
+        let counts = vec![Counts::default(); worker_plan.inputs.len()].into();
+        let records = worker_plan.lookups.iter().map(|of| vec![Record::default(); of.keys.len()]).collect();
         Self {
-            recipe,
+            worker_plan,
             lookups,
             records,
             owners,
             waste,
-            segments,
             stop,
             joined: RefCell::default(),
             counts,
             texts: None,
-            at_a_time: vec![Cell::new(0); recipe.inputs.len()],
+            fused: None,
+            at_a_time: vec![Cell::new(0); worker_plan.inputs.len()],
         }
     }
 
@@ -105,13 +104,19 @@ impl<'a> Runner<'a> {
         Self { texts: Some(texts), ..self }
     }
 
+    /// For a worker plan that is nothing but a scan.
+    pub fn with_fused(self, fused: Option<&'a Fused<'a>>) -> Self {
+        Self { fused, ..self }
+    }
+
     pub fn into_counts(self) -> Vec<Counts> {
         self.counts.into_inner()
     }
 
     pub fn run(&self, step: &Step, batch: &Batch, sink: Sink) -> Result<()> {
         self.push(step, Wanted::all_of(batch), sink)?;
-        self.cover(batch)
+        self.cover(batch);
+        Ok(())
     }
 
     /// `sink` gets each batch's rows in turn, and then [`Frame::END_OF_BATCH`].
@@ -121,16 +126,16 @@ impl<'a> Runner<'a> {
         self.push(step, Wanted { batches: Some(batches), ..Wanted::all_of(&like) }, sink)
     }
 
-    fn cover(&self, batch: &Batch) -> Result<()> {
+    fn cover(&self, batch: &Batch) {
         let mut counts = self.counts.borrow_mut();
-        batch.done()?.into_iter().for_each(|(input, rows)| counts[input].covered += rows);
-        Ok(())
+        batch.done().iter().for_each(|&(input, rows)| counts[input].covered += rows);
+        batch.by_value.iter().for_each(|&(input, rows)| counts[input].by_value += rows);
     }
 
-    /// Runs the recipe from its shuffled join upward.
+    /// Runs the worker plan from its shuffled join upward.
     pub fn meet(self, joined: Feed<'a>, sink: Sink) -> Result<Vec<Counts>> {
         self.joined.replace(Some(joined));
-        self.run(&self.recipe.rows, &Batch::default(), sink)?;
+        self.run(&self.worker_plan.rows, &Batch::default(), sink)?;
         Ok(self.into_counts())
     }
 
@@ -146,14 +151,14 @@ impl<'a> Runner<'a> {
             frames.push(frame.columns);
             Ok(())
         })?;
-        Ok((concatenate(&frames, &step.types(self.recipe))?, rows))
+        Ok((concatenate(&frames, &step.types(self.worker_plan))?, rows))
     }
 
     fn push(&self, step: &Step, wanted: Wanted, above: Sink) -> Result<()> {
         if let Some(batches) = wanted.batches.filter(|_| !self.spans_batches(step)) {
             return batches(&mut |batch| {
                 self.push(step, Wanted { batch, batches: None, ..wanted }, above)?;
-                self.cover(batch)?;
+                self.cover(batch);
                 above(Frame::END_OF_BATCH)
             });
         }
@@ -168,12 +173,12 @@ impl<'a> Runner<'a> {
                 let keep = truths(&frame.evaluate(predicate)?)?;
                 sink(frame.filter(&keep)?)
             }),
-            Step::Fold { input, keys, sums, reach: Reach::Neighbours } => match **input {
+            Step::Fold { input, keys, sums, reach: Reach::Neighbours, .. } => match **input {
                 Step::Scan { .. } => self.scan(input, wanted, Some((keys, sums)), sink),
                 _ => self.map(input, wanted, sink, |frame, sink| sink(fold::each_row(frame, keys, sums)?)),
             },
-            Step::Fold { input, keys, sums, reach } => {
-                let mut fold = HashFold::new(keys, sums, wanted.batch.is_labelled);
+            Step::Fold { input, keys, sums, firsts, reach } => {
+                let mut fold = HashFold::new(keys, sums, wanted.batch.is_labelled).with_firsts(firsts);
                 self.push(input, wanted, &mut |frame| {
                     if frame.ends_batch {
                         return sink(fold.drain()?).and_then(|()| sink(frame));
@@ -183,36 +188,39 @@ impl<'a> Runner<'a> {
                 })?;
                 sink(fold.drain()?)
             }
-            Step::Join(join) => {
-                match &join.right {
-                    Right::Aligned { rows, keys } => self.aligned_join(join, (rows, keys), wanted, sink),
-                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
-                        self.joined.take().ok_or_else(|| Error::bug("a shuffled join has no sides"))?(sink)
-                    }
-                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Sought => {
-                        self.sought_join(join, *lookup, wanted, sink)
-                    }
-                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Partitioned => {
-                        let remote = self.lookup(*lookup)?.remote.as_ref().zip(self.owners);
-                        let (remote, owners) = remote.ok_or_else(|| Error::bug("a lookup has no owners"))?;
-                        self.hold_left(join, wanted, &mut |held| {
-                            remote.join((self.recipe, join, *lookup), held, owners, sink)
-                        })
-                    }
-                    Right::Lookup(lookup) => {
-                        let (Prepared { index, perfect, .. }, tests) =
-                            (self.lookup(*lookup)?, self.tests(join, *lookup, wanted.tests)?);
-                        self.map(&join.left, Wanted { tests: &tests, ..wanted }, sink, |frame, sink| {
-                            match perfect {
-                                Some((table, returned)) => table
-                                    .find(&frame.key(&join.left_keys[0])?)?
-                                    .join(join, &frame, returned, sink),
-                                None => index.probe(join, &frame, index.find(&frame, &join.left_keys)?, sink),
-                            }
-                        })
-                    }
+            Step::Join(join) => match &join.right {
+                Right::Aligned { rows, keys } => self.aligned_join(join, (rows, keys), wanted, sink),
+                Right::Lookup(lookup) if self.worker_plan.lookups[*lookup].source == Source::Shuffled => {
+                    self.joined.take().ok_or_else(|| Error::bug("a shuffled join has no sides"))?(sink)
                 }
-            }
+                Right::Lookup(lookup) if self.worker_plan.lookups[*lookup].source == Source::Partitioned => {
+                    let remote = self.lookup(*lookup)?.remote.as_ref().zip(self.owners);
+                    let (remote, owners) = remote.ok_or_else(|| Error::bug("a lookup has no owners"))?;
+                    self.hold_left(join, wanted, &mut |held| {
+                        remote.join((self.worker_plan, join, *lookup), held, owners, sink)
+                    })
+                }
+                Right::Lookup(lookup) => {
+                    let (Prepared { index, perfect, versions, .. }, tests) =
+                        (self.lookup(*lookup)?, self.tests(join, *lookup, wanted.tests)?);
+                    self.map(
+                        &join.left,
+                        Wanted { tests: &tests, ..wanted },
+                        sink,
+                        |frame, sink| match perfect {
+                            Some((table, returned)) => table
+                                .find(&frame.key(&join.left_keys[0])?)?
+                                .join(join, &frame, returned, sink),
+                            None if let Some((versions, asof)) =
+                                versions.as_ref().zip(join.asof.as_ref()) =>
+                            {
+                                index.probe(join, &frame, versions.find(asof, &frame, &join.left_keys)?, sink)
+                            }
+                            None => index.probe(join, &frame, index.find(&frame, &join.left_keys)?, sink),
+                        },
+                    )
+                }
+            },
         }
     }
 
@@ -234,10 +242,10 @@ impl<'a> Runner<'a> {
             Step::Filter { input, .. } | Step::Fold { input, .. } => self.spans_batches(input),
             Step::Join(join) => match join.right {
                 Right::Aligned { .. } => false,
-                Right::Lookup(at) => match self.recipe.lookups[at].source {
+                Right::Lookup(at) => match self.worker_plan.lookups[at].source {
                     Source::Partitioned => true,
                     Source::Shuffled => false,
-                    Source::Cached | Source::Sought | Source::Gathered => self.spans_batches(&join.left),
+                    Source::Cached | Source::Gathered => self.spans_batches(&join.left),
                 },
             },
         }
@@ -253,7 +261,7 @@ impl<'a> Runner<'a> {
         if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) {
             let keys = izip!(&join.left_keys, &self.lookup(lookup)?.sieves, &self.records[lookup]);
             tests.extend(keys.filter_map(|(key, sieve, record)| {
-                let (key, _) = at_scan(self.recipe, &join.left, key)?;
+                let (key, _) = at_scan(self.worker_plan, &join.left, key)?;
                 Some(KeyTest { key, sieve: sieve.as_ref()?, record })
             }));
         }
@@ -269,7 +277,7 @@ impl<'a> Runner<'a> {
         wanted: Wanted,
         sink: Sink,
     ) -> Result<()> {
-        let column = keys.first().and_then(|key| stored_column(self.recipe, right, key));
+        let column = keys.first().and_then(|key| stored_column(self.worker_plan, right, key));
         self.hold_left(join, Wanted { positions: true, ..wanted }, &mut |held| {
             let mut sought = Vec::new();
             for frame in held {
@@ -293,39 +301,6 @@ impl<'a> Runner<'a> {
                 self.index_of((right, keys), Wanted { at: Some(&sieve), ..Wanted::all_of(&partners) })?;
             held.iter()
                 .try_for_each(|frame| index.probe(join, frame, index.find(frame, &join.left_keys)?, sink))
-        })
-    }
-
-    /// The lookup is sharded by its first key, so a key's position says which page of which segment holds its rows.
-    /// Many keys are sorted and sought together, and only what they find is decoded and indexed.
-    fn sought_join(&self, join: &Join, lookup: usize, wanted: Wanted, sink: Sink) -> Result<()> {
-        let of = &self.recipe.lookups[lookup];
-        if let Some(directory) = &self.lookup(lookup)?.directory
-            && directory.fill(self.segments, self.stop)?
-        {
-            return self.map(&join.left, wanted, sink, |frame, sink| {
-                let matches = directory.find(&frame.key(&join.left_keys[0])?)?;
-                let all = Vec::from_iter(0..matches.columns.len());
-                matches.join(join, &frame, &all, sink)
-            });
-        }
-        let (table, column) =
-            (Batch::at(&of.rows, self.segments, None), stored_column(self.recipe, &of.rows, &of.keys[0]));
-        self.hold_left(join, wanted, &mut |held| {
-            let mut sought = Vec::new();
-            for frame in held.iter().filter(|frame| !frame.ends_batch) {
-                let key = frame.key(&join.left_keys[0])?;
-                let (values, each) =
-                    (integers(&key)?, positions(Some(&key), key.len(), 0).into_iter().enumerate());
-                let each = each.filter(|&(row, _)| key.is_valid(row));
-                sought.extend(each.map(|(row, at)| (at, values.as_ref().map(|values| values[row]))));
-            }
-            let partners = table.of(of.rows.driver(), sought, column)?;
-            let index = self.index_of((&of.rows, &of.keys), Wanted::all_of(&partners))?;
-            held.iter().try_for_each(|frame| match frame.ends_batch {
-                true => sink(Frame::END_OF_BATCH),
-                false => index.probe(join, frame, index.find(frame, &join.left_keys)?, sink),
-            })
         })
     }
 
@@ -358,13 +333,14 @@ impl<'a> Runner<'a> {
         let Step::Scan { input, filters, columns } = step else { unreachable!("only a scan is scanned") };
         Reading::of(step, wanted.positions || wanted.at.is_some()).fetch_batch(wanted.batch, self.stop)?;
         let scan = Scan {
-            types: &self.recipe.inputs[*input].types,
+            types: &self.worker_plan.inputs[*input].types,
             filters,
             columns,
             positions: wanted.positions,
             tests: wanted.tests,
             at_a_time: &self.at_a_time[*input],
             texts: self.texts.filter(|texts| texts.input == *input),
+            fused: self.fused,
         };
         let counts = scan.run(wanted.batch, wanted.at, fold, sink)?;
         self.waste.note_read(*input, counts.read);

@@ -6,14 +6,11 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use ballpark_error::{Error, Result};
-use ballpark_plan::{Join, JoinKind, Recipe, Right, Source, Step};
+use ballpark_error::{Code, Error, Result};
+use ballpark_plan::{Join, JoinKind, Right, Source, Step, WorkerPlan};
 use itertools::Itertools;
 
 use crate::lineage::input_of;
-
-/// The code of the error that sends a query there.
-pub const WASTED_PAIRS: &str = "wasted_pairs";
 
 /// About a fifth of a second's work.
 const MOST_WASTED: i64 = 1 << 24;
@@ -25,7 +22,7 @@ const FOR_A_READ_ROW: i64 = 8;
 /// Of one query on one worker.
 pub struct Waste(Vec<Watched>);
 
-/// Steps are known by their addresses in the recipe.
+/// Steps are known by their addresses in the worker plan.
 struct Watched {
     /// `None` for whatever takes the rows of a lookup.
     step: Option<usize>,
@@ -37,11 +34,11 @@ struct Watched {
 }
 
 impl Watched {
-    fn new(recipe: &Recipe, step: Option<&Step>, input: &Step, first: &Join) -> Self {
+    fn new(worker_plan: &WorkerPlan, step: Option<&Step>, input: &Step, first: &Join) -> Self {
         Self {
             step: step.map(address),
             input: address(input),
-            first: (!is_shuffled(recipe, first)).then(|| address(&first.left)),
+            first: (!is_shuffled(worker_plan, first)).then(|| address(&first.left)),
             driver: input.driver(),
             balance: AtomicI64::new(0),
         }
@@ -49,31 +46,31 @@ impl Watched {
 }
 
 impl Waste {
-    pub fn of(recipe: &Recipe) -> Self {
+    pub fn of(worker_plan: &WorkerPlan) -> Self {
         let mut waste = Self(Vec::new());
-        waste.watch(recipe, &recipe.rows);
-        for rows in recipe.lookups.iter().map(|it| &it.rows) {
+        waste.watch(worker_plan, &worker_plan.rows);
+        for rows in worker_plan.lookups.iter().map(|it| &it.rows) {
             // All of a right side is kept before any left row can say which of it is wanted.
-            let first = waste.watch(recipe, rows);
-            waste.0.extend(first.map(|first| Watched::new(recipe, None, rows, first)));
+            let first = waste.watch(worker_plan, rows);
+            waste.0.extend(first.map(|first| Watched::new(worker_plan, None, rows, first)));
         }
         waste
     }
 
     /// Returns the first join on the way up to this step, if there is any.
-    fn watch<'a>(&mut self, recipe: &Recipe, step: &'a Step) -> Option<&'a Join> {
+    fn watch<'a>(&mut self, worker_plan: &WorkerPlan, step: &'a Step) -> Option<&'a Join> {
         let (input, join) = match step {
             Step::Scan { .. } => return None,
             Step::Filter { input, .. } | Step::Fold { input, .. } => (&**input, None),
             Step::Join(join) => (&join.left, Some(&**join)),
         };
         if let Some(Join { right: Right::Aligned { rows, .. }, .. }) = join {
-            self.watch(recipe, rows);
+            self.watch(worker_plan, rows);
         }
-        let first = self.watch(recipe, input);
-        let below = first.filter(|_| drops_by_keys(recipe, step));
-        self.0.extend(below.map(|first| Watched::new(recipe, Some(step), input, first)));
-        join.filter(|it| is_shuffled(recipe, it)).or(first).or(join)
+        let first = self.watch(worker_plan, input);
+        let below = first.filter(|_| drops_by_keys(worker_plan, step));
+        self.0.extend(below.map(|first| Watched::new(worker_plan, Some(step), input, first)));
+        join.filter(|it| is_shuffled(worker_plan, it)).or(first).or(join)
     }
 
     /// For the rows that a step yields.
@@ -86,7 +83,7 @@ impl Waste {
                 it.balance.fetch_sub(FOR_A_JOINED_ROW * rows, Relaxed);
             } else if step == it.input && it.balance.fetch_add(rows, Relaxed) > MOST_WASTED {
                 return Err(Error::user(
-                    WASTED_PAIRS,
+                    Code::WastedPairs,
                     "a join drops nearly all the pairs that another lists",
                 ));
             }
@@ -111,32 +108,51 @@ impl Waste {
 /// For the pairs that an EXISTS has tried for one frame.
 pub fn note_tries(join: &Join, tried: usize) -> Result<()> {
     if join.may_be_swept && tried as i64 > MOST_WASTED {
-        return Err(Error::user(WASTED_PAIRS, "an EXISTS tries very many pairs for each row"));
+        return Err(Error::user(Code::WastedPairs, "an EXISTS tries very many pairs for each row"));
+    }
+    Ok(())
+}
+
+/// For the pairs that a join has tried for one frame, and those that passed its condition.
+pub fn note_failures(join: &Join, tried: usize, kept: usize) -> Result<()> {
+    let is_wasteful = tried as i64 > MOST_WASTED + FOR_A_KEPT_ROW * kept as i64;
+    if join.kind == JoinKind::Left && join.tests_left_alone && is_wasteful {
+        return Err(Error::user(
+            Code::WastedPairs,
+            "a left join tries very many pairs of rows that fail by themselves",
+        ));
     }
     Ok(())
 }
 
 /// Whether it drops rows by nothing but the partners of one input's keys and comparisons: a join, or a test of a left join's right side.
-fn drops_by_keys(recipe: &Recipe, step: &Step) -> bool {
+/// The exact-only path can also take first whatever drops the pairs of a full join.
+fn drops_by_keys(worker_plan: &WorkerPlan, step: &Step) -> bool {
     let is_plain = |join: &Join| {
         let columns = join.left_keys.iter().chain(&join.condition).flat_map(|key| key.columns());
-        let columns = columns.filter(|&&at| join.condition.is_none() || at < join.left.types(recipe).len());
-        let inputs = columns.map(|&at| input_of(recipe, &join.left, at));
+        let columns =
+            columns.filter(|&&at| join.condition.is_none() || at < join.left.types(worker_plan).len());
+        let inputs = columns.map(|&at| input_of(worker_plan, &join.left, at));
         let is_sorted = join.may_be_swept && matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
         (join.condition.is_none() || is_sorted) && matches!({ inputs }.all_equal_value(), Ok(Some(_)))
     };
+    let is_above_full_join =
+        |rows: &Step| worker_plan.is_of_full_join && rows.joins().iter().any(|it| it.kind == JoinKind::Left);
     match step {
+        Step::Filter { input, .. } if is_above_full_join(input) => true,
+        Step::Join(join) if join.kind != JoinKind::Left && is_above_full_join(&join.left) => true,
         Step::Join(join) => join.kind != JoinKind::Left && is_plain(join),
         Step::Filter { input, predicate } => input.joins().into_iter().any(|join| {
-            let is_its = |&at: &usize| input_of(recipe, input, at) == Some(join.right.rows(recipe).driver());
+            let is_its =
+                |&at: &usize| input_of(worker_plan, input, at) == Some(join.right.rows(worker_plan).driver());
             join.kind == JoinKind::Left && predicate.columns().iter().all(is_its) && is_plain(join)
         }),
         Step::Scan { .. } | Step::Fold { .. } => false,
     }
 }
 
-fn is_shuffled(recipe: &Recipe, join: &Join) -> bool {
-    matches!(join.right, Right::Lookup(at) if recipe.lookups[at].source == Source::Shuffled)
+fn is_shuffled(worker_plan: &WorkerPlan, join: &Join) -> bool {
+    matches!(join.right, Right::Lookup(at) if worker_plan.lookups[at].source == Source::Shuffled)
 }
 
 fn address(step: &Step) -> usize {

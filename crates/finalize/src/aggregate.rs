@@ -1,10 +1,10 @@
-//! SQL's aggregates, as functions of a recipe's measures.
+//! SQL's aggregates, as functions of a worker plan's measures.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, UInt32Array, new_null_array};
 use arrow::compute::{cast, take};
-use arrow::datatypes::{DataType, Decimal128Type, i256};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Ends, Estimator};
 use ballpark_sql::{EXACT_SUM, widen};
@@ -33,6 +33,17 @@ pub enum Aggregate {
         measure: usize,
         ceiling: Option<f64>,
     },
+    /// An extreme of times or texts, or any one value. It has no bounds, and is shown as it is so far.
+    Provisional {
+        measure: usize,
+    },
+    /// The value of a group's first or last row, which no measure keeps. It is NULL until the second pass.
+    Withheld,
+    /// A count of the distinct values that have been met. Like a maximum, it can only grow, and not beyond the ceiling.
+    Distinct {
+        measure: usize,
+        ceiling: Option<f64>,
+    },
     /// With no scale, the sums are floats.
     Variance {
         count: usize,
@@ -41,18 +52,31 @@ pub enum Aggregate {
         scale: Option<u32>,
         of_sample: bool,
         root: bool,
+        /// The measure with the squared deviations of floats, which keeps the digits that their sums lose.
+        deviations: Option<usize>,
     },
     Percentile {
         distribution: usize,
         p: f64,
+        /// The measure that has its exact value once all rows are in.
+        exact: Option<usize>,
     },
 }
 
 impl Aggregate {
+    pub(crate) fn is_extreme(&self) -> bool {
+        matches!(self, Self::Min { .. } | Self::Max { .. })
+    }
+
     pub fn needs_second_pass(&self) -> Option<&'static str> {
         match self {
-            Self::Variance { scale: None, .. } => Some("sums of squared floats lose digits"),
-            Self::Percentile { .. } => Some("a histogram gives only the first digits of a percentile"),
+            Self::Variance { scale: None, deviations: None, .. } => {
+                Some("sums of squared floats lose digits")
+            }
+            Self::Percentile { exact: None, .. } => {
+                Some("a histogram gives only the first digits of a percentile")
+            }
+            Self::Withheld => Some("a sample need not have a group's first or last row"),
             _ => None,
         }
     }
@@ -64,7 +88,9 @@ impl Aggregate {
             Ok(totals.as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default).collect())
         };
         let values: ArrayRef = match *self {
-            Self::Count(count) => Arc::new(Decimal128Array::from(integers(count)?).with_data_type(EXACT_SUM)),
+            Self::Count(count) | Self::Distinct { measure: count, .. } => {
+                Arc::new(Decimal128Array::from(integers(count)?).with_data_type(EXACT_SUM))
+            }
             Self::Sum { sum, count, scale, .. } => {
                 let sums: ArrayRef = match of {
                     DataType::Decimal128(precision, _) => {
@@ -80,18 +106,29 @@ impl Aggregate {
                 let is_empty = integers(count)?.into_iter().map(|count| Some(count == 0)).collect();
                 arrow::compute::nullif(&sums, &is_empty)?
             }
-            Self::Min { measure, .. } | Self::Max { measure, .. } => totals(measure)?,
-            Self::Variance { scale: None, .. } | Self::Percentile { .. } => {
+            Self::Min { measure, .. }
+            | Self::Max { measure, .. }
+            | Self::Provisional { measure }
+            | Self::Percentile { exact: Some(measure), .. } => totals(measure)?,
+            Self::Variance { count, deviations: Some(deviations), of_sample, root, .. } => {
+                let squares = totals(deviations)?;
+                let each = izip!(integers(count)?, squares.as_primitive::<Float64Type>().values());
+                Arc::new(
+                    each.map(|(n, &squares)| variance(squares, n as f64, 0, of_sample, root))
+                        .collect::<Float64Array>(),
+                )
+            }
+            Self::Variance { scale: None, .. } | Self::Percentile { .. } | Self::Withheld => {
                 return Err(Error::bug("this answer needs its second pass"));
             }
-            Self::Variance { count, sum, squares, scale: Some(scale), of_sample, root } => {
+            Self::Variance { count, sum, squares, scale: Some(scale), of_sample, root, .. } => {
                 let each =
                     izip!(integers(count)?, integers(sum)?, integers(squares)?).map(|(n, sum, squares)| {
                         let wide = i256::from_i128;
                         let spread = wide(n) * wide(squares) - wide(sum) * wide(sum);
                         let (low, high) = spread.to_parts();
                         let spread = high as f64 * 2f64.powi(128) + low as f64;
-                        variance(spread, n as f64, scale, of_sample, root)
+                        variance(spread / n as f64, n as f64, scale, of_sample, root)
                     });
                 Arc::new(each.collect::<Float64Array>())
             }
@@ -124,14 +161,17 @@ impl Aggregate {
                 }
                 sums.unary(|sum| sum / 10f64.powi(scale as i32))
             }
-            Self::Min { .. } | Self::Max { .. } => return self.exact(of, groups, rows),
-            Self::Percentile { distribution, p } => {
+            Self::Min { .. } | Self::Max { .. } | Self::Distinct { .. } | Self::Provisional { .. } => {
+                return self.exact(of, groups, rows);
+            }
+            Self::Withheld => return Ok(new_null_array(of, rows.len())),
+            Self::Percentile { distribution, p, .. } => {
                 let of_group = |&group: &u32| estimator.percentile(group as usize, distribution, p, 0.5);
                 rows.values().iter().map(|group| of_group(group).map(|it| it.value)).collect()
             }
-            Self::Variance { count, sum, squares, scale, of_sample, root } => each(&|total| {
+            Self::Variance { count, sum, squares, scale, of_sample, root, .. } => each(&|total| {
                 let spread = total(count) * total(squares) - total(sum).powi(2);
-                variance(spread.max(0.0), total(count), scale.unwrap_or(0), of_sample, root)
+                variance(spread.max(0.0) / total(count), total(count), scale.unwrap_or(0), of_sample, root)
             }),
         };
         // An estimate may not fit the type, where the answer will.
@@ -139,9 +179,9 @@ impl Aggregate {
     }
 }
 
-/// `spread` is `n·Σx² - (Σx)²`.
-fn variance(spread: f64, n: f64, scale: u32, of_sample: bool, root: bool) -> Option<f64> {
+/// `squares` is `Σ(x - x̄)²`.
+fn variance(squares: f64, n: f64, scale: u32, of_sample: bool, root: bool) -> Option<f64> {
     let freedom = if of_sample { n - 1.0 } else { n };
-    let variance = spread / (n * freedom) / 100f64.powi(scale as i32);
+    let variance = squares / freedom / 100f64.powi(scale as i32);
     (freedom > 0.0).then(|| if root { variance.sqrt() } else { variance })
 }

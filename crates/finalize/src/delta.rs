@@ -88,6 +88,12 @@ impl Cell {
         }
     }
 
+    /// How far its further bound is from its value.
+    pub fn reach(&self) -> Option<Width> {
+        let reach = f64::max(self.high? - self.value?, self.value? - self.low?);
+        Some(Width { stated: reach, measured: (reach - self.widening).max(0.0) })
+    }
+
     pub fn relative_half_width(&self) -> Option<Width> {
         let half = (self.high? - self.low?) / 2.0;
         let size = if half == 0.0 { 1.0 } else { self.value?.abs() };
@@ -113,6 +119,7 @@ pub struct Evidence<'a> {
 pub struct Operand {
     pub value: Option<f64>,
     pub slack: f64,
+    pub stray: f64,
     pub bias: f64,
     pub ends: Ends,
     /// Further out than those, where they are no more certain than an interval is.
@@ -160,6 +167,8 @@ pub struct Point {
     pub gradient: Vec<f64>,
     /// How far it may be off besides, by rounding or as a percentile. Infinite where the gradient is not to be trusted.
     pub slack: f64,
+    /// The part of its slack that is the product of two sampling errors, and so mostly cancels in a sum over many groups.
+    pub stray: f64,
     /// By how much it is too high on average, for being a curve of estimates.
     pub bias: f64,
 }
@@ -168,8 +177,9 @@ impl Point {
     /// A function of this point, with the given slope.
     fn map(mut self, value: f64, slope: f64) -> Self {
         self.gradient.iter_mut().for_each(|part| *part *= slope);
-        let bias = if self.bias == 0.0 { 0.0 } else { self.bias * slope };
-        Self { value, slack: if self.slack == 0.0 { 0.0 } else { self.slack * slope.abs() }, bias, ..self }
+        let scaled = |part: f64| if part == 0.0 { 0.0 } else { part * slope };
+        let (slack, stray) = (scaled(self.slack).abs(), scaled(self.stray).abs());
+        Self { value, slack, stray, bias: scaled(self.bias), ..self }
     }
 
     fn apply(self, op: Operator, other: Self) -> Self {
@@ -183,6 +193,7 @@ impl Point {
         let (mut sum, other) = (self.map(value, ours), other.map(value, theirs));
         sum.gradient.iter_mut().zip(other.gradient).for_each(|(part, more)| *part += more);
         sum.slack += other.slack;
+        sum.stray += other.stray;
         sum.bias += other.bias;
         sum
     }
@@ -220,7 +231,7 @@ impl Site<'_> {
             Node::Extreme { given, .. } => self
                 .given(*given)
                 .map_or_else(Cell::default, |seen| Cell::around(seen, None, self.ends(node))),
-            &Node::Aggregate(Aggregate::Percentile { distribution, p }) => {
+            &Node::Aggregate(Aggregate::Percentile { distribution, p, .. }) => {
                 let found = self.evidence.estimator.percentile(
                     self.group,
                     distribution,
@@ -309,6 +320,18 @@ impl Site<'_> {
             point.bias += by(&point).filter(|bias| bias.is_finite()).unwrap_or(0.0);
         }
         point
+    }
+
+    /// It strays from its tangent by the product of the two errors, whose mean is their covariance.
+    fn product(&self, left: Point, right: Point) -> Point {
+        let errors = [&left, &right].map(|factor| self.error(factor));
+        let mut product = left.clone().apply(Operator::Multiply, right.clone());
+        product.slack += errors[0] * errors[1];
+        if !product.slack.is_finite() {
+            return product;
+        }
+        product.stray += (errors[0] - left.slack) * (errors[1] - right.slack);
+        self.biased(product, |_| self.covariance(&left, &right))
     }
 
     fn quotient(&self, dividend: Point, divisor: Point) -> Point {
@@ -401,6 +424,7 @@ impl Site<'_> {
             value,
             gradient: vec![0.0; self.evidence.counted.len() + self.evidence.operands.len()],
             slack: 0.0,
+            stray: 0.0,
             bias: 0.0,
         }
     }
@@ -412,8 +436,8 @@ impl Site<'_> {
     }
 
     fn operand(&self, at: usize, value: f64) -> Point {
-        let Operand { slack, bias, .. } = self.evidence.operands[at];
-        let mut point = Point { slack, bias, ..self.constant(value) };
+        let Operand { slack, stray, bias, .. } = self.evidence.operands[at];
+        let mut point = Point { slack, stray, bias, ..self.constant(value) };
         point.gradient[at] = 1.0;
         point
     }
@@ -455,11 +479,10 @@ impl Site<'_> {
             }
             Node::Binary(op, operands) => {
                 let (left, right) = (self.point(&operands[0])?, self.point(&operands[1])?);
-                // A product strays from its tangent by the product of the two errors.
-                let strays = *op == Operator::Multiply && !left.is_exact() && !right.is_exact();
-                let curvature = if strays { self.error(&left) * self.error(&right) } else { 0.0 };
-                let point = left.apply(*op, right);
-                Point { slack: point.slack + curvature, ..point }
+                match *op == Operator::Multiply && !left.is_exact() && !right.is_exact() {
+                    true => self.product(left, right),
+                    false => left.apply(*op, right),
+                }
             }
             Node::Power(base, exponent) => self.power(self.point(base)?, *exponent),
             Node::Curve(curve, value) => {
@@ -574,7 +597,7 @@ impl Site<'_> {
             Aggregate::Sum { sum, count, scale, .. } => {
                 (self.total(count).value > 0.0).then(|| unscaled(sum, scale))
             }
-            Aggregate::Variance { count, sum, squares, scale, of_sample, root } => {
+            Aggregate::Variance { count, sum, squares, scale, of_sample, root, .. } => {
                 let (n, scale) = (self.total(count), scale.unwrap_or(0));
                 let freedom = n.clone().apply(Operator::Minus, self.constant(f64::from(u8::from(of_sample))));
                 if freedom.value <= 0.0 {
@@ -592,7 +615,12 @@ impl Site<'_> {
                 let trusted = self.is_within(&variance, NEARLY_STRAIGHT);
                 Some(if root { self.power(variance, 0.5) } else { variance }.trusted_if(trusted))
             }
-            Aggregate::Min { .. } | Aggregate::Max { .. } | Aggregate::Percentile { .. } => None,
+            Aggregate::Min { .. }
+            | Aggregate::Max { .. }
+            | Aggregate::Provisional { .. }
+            | Aggregate::Withheld
+            | Aggregate::Distinct { .. }
+            | Aggregate::Percentile { .. } => None,
         }
     }
 }

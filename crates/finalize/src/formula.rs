@@ -71,6 +71,22 @@ impl Formula {
         let mut reader = Reader { outline, aggregates, scope, given: Vec::new(), budget: 1_000 };
         Some(Self { root: reader.read(expr)?, given: reader.given })
     }
+
+    /// Takes a sum to which nothing has been added for zero, and not for NULL, so that it has bounds.
+    pub fn with_empty_sums(mut self) -> Self {
+        fn fill(node: &mut Node) {
+            match node {
+                // Every query counts all its rows first.
+                Node::Aggregate(Aggregate::Sum { count, .. }) => *count = 0,
+                Node::Binary(op, sides) if *op != Operator::Divide => sides.iter_mut().for_each(fill),
+                Node::Binary(_, sides) if matches!(sides[1], Node::Given(_)) => fill(&mut sides[0]),
+                Node::Curve(_, value) | Node::Round { value, .. } => fill(value),
+                _ => {}
+            }
+        }
+        fill(&mut self.root);
+        self
+    }
 }
 
 struct Reader<'a> {
@@ -118,6 +134,10 @@ impl Reader<'_> {
                     Some(&Aggregate::Max { ceiling, .. }) => {
                         Node::Extreme { given: self.give(expr)?, limit: ceiling, is_max: true }
                     }
+                    Some(&Aggregate::Distinct { ceiling, .. }) => {
+                        Node::Extreme { given: self.give(expr)?, limit: ceiling, is_max: true }
+                    }
+                    Some(Aggregate::Provisional { .. } | Aggregate::Withheld) => return None,
                     Some(other) => Node::Aggregate(other.clone()),
                 }
             }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Scalar as Datum, StringArray};
 use arrow::compute::kernels::cmp::eq;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::{Scalar, widen};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,9 @@ impl FromStr for Largest {
         match text.parse() {
             Ok(count) if count > 0 => Ok(Self(count)),
             _ if text.eq_ignore_ascii_case("all") => Ok(Self::ALL),
-            _ => Err(Error::user("bad_request", "largest must be a number of groups, such as 500, or all")),
+            _ => {
+                Err(Error::user(Code::BadRequest, "largest must be a number of groups, such as 500, or all"))
+            }
         }
     }
 }
@@ -112,7 +114,7 @@ impl Interest {
 
     fn bind<'a>(&self, finish: &'a Finish) -> Result<(&'a Scalar, ArrayRef)> {
         let Self { column, values } = self;
-        let refuse = |why: String| Error::user("bad_request", format!("cannot focus on {column}: {why}"));
+        let refuse = |why: String| Error::user(Code::BadRequest, format!("cannot focus on {column}: {why}"));
         if !(1..=MOST_CONTENDERS).contains(&values.len()) {
             return Err(refuse(format!("name from 1 to {MOST_CONTENDERS} values")));
         }

@@ -5,6 +5,7 @@
 //! returned, and for the largest, which decide whether the answer is usable.
 
 mod aggregate;
+mod caveats;
 mod certain;
 mod delta;
 mod domain;
@@ -16,7 +17,10 @@ mod order;
 pub mod outer;
 mod outline;
 mod sampled;
+mod selection;
+mod undecided;
 mod unmatched;
+mod until;
 mod view;
 
 use std::sync::Arc;
@@ -45,16 +49,27 @@ pub use outline::Outline;
 pub use sampled::MOST_GROUPS;
 pub use sampled::Sampled;
 pub use sampled::Shape;
+use selection::Selection;
+pub use undecided::Undecided;
 pub use unmatched::Unmatched;
 use unmatched::WithUnmet;
+pub use until::{Until, parse_share};
 use view::View;
 
+/// The relative half-width at which an answer is usable.
+pub const USABLE: f64 = 0.01;
+/// So many groups may be read ahead of the rest, or twice as many as are to be within the target, up to the second number.
 const MOST_CONTENDERS: usize = 64;
+const MOST_CONTENDERS_OF_MANY: usize = 1024;
 /// So many groups are merged, evaluated or sorted between two chances to stop.
 pub const GROUPS_IN_A_STEP: usize = 64 << 10;
 
 /// Called between the steps of long work. It fails once the work is no longer wanted.
 pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
+
+/// As [`Answer::error`] and [`Answer::toward`].
+type Errors = [Option<Width>; 2];
+const NO_ERRORS: Errors = [Some(Width { stated: 0.0, measured: 0.0 }); 2];
 
 /// What an estimate is to show.
 #[derive(Clone, Debug)]
@@ -65,6 +80,49 @@ pub struct Asked {
     pub largest: Largest,
     /// Takes the place of the largest groups.
     pub interest: Option<Interest>,
+    /// Where the query stops.
+    pub until: Option<Until>,
+    /// The share of those groups that must be precise.
+    pub share: f64,
+    /// The names of the columns that must be. With none, all must.
+    pub columns: Vec<String>,
+}
+
+impl Asked {
+    /// For each column, whether it must be precise. `are_extremes` has a value for those that are estimated. No sample makes
+    /// a MIN or a MAX precise, so that counts only if it is named, or if nothing else is estimated.
+    fn counted(&self, schema: &Schema, are_extremes: &[Option<bool>]) -> Vec<bool> {
+        let has_others = are_extremes.contains(&Some(false));
+        let counts = |(field, is_extreme): (&Arc<Field>, &Option<bool>)| match is_extreme {
+            None => false,
+            Some(_) if !self.columns.is_empty() => self.columns.contains(field.name()),
+            Some(is_extreme) => !(*is_extreme && has_others),
+        };
+        schema.fields().iter().zip(are_extremes).map(counts).collect()
+    }
+
+    /// A cell's relative half-width, and its error [toward the target](Answer::toward).
+    fn errors_of(&self, cell: &Cell) -> Errors {
+        let relative = cell.relative_half_width();
+        [relative, self.until.map_or(relative, |until| until.error_of(cell, self.confidence))]
+    }
+
+    /// The error that the wanted share of some groups is within. `None` is worse than any.
+    fn error_of(&self, errors: impl IntoIterator<Item = Option<Width>>) -> Option<Width> {
+        let (errors, stated) =
+            (Vec::from_iter(errors), |it: &Option<Width>| it.map_or(f64::INFINITY, |it| it.stated));
+        // A share such as 0.07 of 100 comes to a little over 7.
+        let wanted = (self.share.next_down() * errors.len() as f64).ceil() as usize;
+        errors.into_iter().sorted_by(|a, b| stated(a).total_cmp(&stated(b))).take(wanted).reduce(worse)?
+    }
+
+    fn is_met_by(&self, error: Option<Width>) -> bool {
+        error.is_some_and(|error| error.stated <= self.until.map_or(USABLE, Until::target))
+    }
+
+    fn counts_undecided_among(&self, groups: usize) -> bool {
+        self.until.is_some() || groups <= undecided::MOST_COUNTED_UNASKED
+    }
 }
 
 /// What the committed rounds have found, one element for each group.
@@ -76,9 +134,12 @@ pub struct Groups {
 }
 
 impl Groups {
-    /// The measures as floats.
+    /// The measures as floats. Times and texts become NULL.
     fn counted(&self) -> Result<Vec<Float64Array>> {
-        let floats = |totals| Ok(cast(totals, &DataType::Float64)?.as_primitive::<Float64Type>().clone());
+        let floats = |totals: &dyn Array| match totals.data_type().is_numeric() {
+            true => Ok(cast(totals, &DataType::Float64)?.as_primitive::<Float64Type>().clone()),
+            false => Ok(Float64Array::new_null(totals.len())),
+        };
         self.measures.iter().map(|totals| floats(totals.as_ref())).collect()
     }
 }
@@ -91,6 +152,8 @@ pub struct Answer {
     pub bounds: Vec<Option<Bounds>>,
     /// The worst relative half-width among the largest groups. `None` while one of them has no interval.
     pub error: Option<Width>,
+    /// The same, unless the query stops by a width or a sign. It is within [`Until::target`] once those groups are close enough.
+    pub toward: Option<Width>,
     /// How many rows there would be without `max_rows`.
     pub groups: usize,
     /// The groups that `error` is about, by index.
@@ -98,10 +161,14 @@ pub struct Answer {
     /// The groups that may yet prove to be among the largest, by index, each with its worst relative half-width.
     /// Empty if they are too many to tell apart.
     pub contenders: Vec<(u32, Option<Width>)>,
-    /// All the groups, for an outer query to go on from, if the recipe keeps replicates.
+    /// All the groups, for an outer query to go on from, if the worker plan keeps replicates.
     pub sampled: Option<Arc<Sampled>>,
     /// Whether some rows have no bounds because their keys do not tell them from the groups that may take their places.
     pub is_ambiguous: bool,
+    /// Looked for only once `error` is as small as was asked.
+    pub undecided: Undecided,
+    /// Sentences on the columns that lack bounds, or that `error` leaves out.
+    pub caveats: Vec<String>,
 }
 
 /// NULL means unbounded.
@@ -116,13 +183,30 @@ impl Answer {
         Self {
             bounds: vec![None; rows.num_columns()],
             error: Some(Width::default()),
+            toward: Some(Width::default()),
+            caveats: Vec::new(),
             groups: rows.num_rows(),
             deciding: Vec::new(),
             contenders: Vec::new(),
             sampled: None,
             is_ambiguous: false,
+            undecided: Undecided::NONE,
             rows,
         }
+    }
+
+    /// The worst relative half-width of the groups that may be among the largest, if those are known and all have one.
+    pub fn error_of_contenders(&self) -> Option<Width> {
+        self.contenders.iter().map(|&(_, error)| error).reduce(worse).flatten()
+    }
+
+    /// The error by which a query that is to stop at `until` does so, and sizes its next round.
+    pub fn error_toward(&self, until: Option<Until>) -> Option<Width> {
+        // An undecided group is often ruled out long before it is within the tolerance, so the rounds grow by steps.
+        const STEP: f64 = 1.5;
+        let Some(until) = until else { return self.error };
+        let step = Width::plain(STEP * until.target());
+        worse(self.toward, Some(self.undecided.error.filter(|it| it.stated < step.stated).unwrap_or(step)))
     }
 }
 
@@ -136,12 +220,17 @@ pub struct Finish {
     /// What HAVING picks by, and what the order does, if that is estimated.
     thresholds: Vec<Threshold>,
     ranking: Vec<Criterion>,
+    selection: Option<Selection>,
     skip: usize,
     fetch: Option<usize>,
     outputs: Vec<Output>,
     schema: SchemaRef,
     /// Present if a left join is sampled as an inner one.
     pub unmatched: Option<Unmatched>,
+    /// Whether the order in which its groups were met must not show, as that of a projection must not.
+    pub hides_order: bool,
+    /// The measures that sum a value which nothing bounds.
+    pub unbounded: Vec<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -151,11 +240,20 @@ enum Output {
     Smooth(Scalar, Formula),
     /// Of the aggregates, but in a way that no interval can be carried through.
     Rough(Scalar),
+    /// Of the keys and of [provisional](Aggregate::Provisional) aggregates alone.
+    Provisional(Scalar),
 }
 
 impl Output {
+    fn is_estimated(&self) -> bool {
+        matches!(self, Self::Smooth(..) | Self::Rough(_))
+    }
+
     fn scalar(&self) -> &Scalar {
-        let (Self::Certain(scalar) | Self::Smooth(scalar, _) | Self::Rough(scalar)) = self;
+        let (Self::Certain(scalar)
+        | Self::Smooth(scalar, _)
+        | Self::Rough(scalar)
+        | Self::Provisional(scalar)) = self;
         scalar
     }
 }
@@ -168,11 +266,29 @@ impl Finish {
         schema: SchemaRef,
     ) -> Planned<Self> {
         let layout = outline.layout();
+        let is_key = |at: &usize| *at < outline.keys.len();
+        let is_provisional = |at: &usize| {
+            !is_key(at)
+                && matches!(
+                    aggregates[at - outline.keys.len()],
+                    Aggregate::Provisional { .. } | Aggregate::Withheld
+                )
+        };
+        let is_cut = outline.fetch.is_some() || outline.skip > 0;
+        for picks in outline.having.iter().chain(outline.order.iter().filter(|_| is_cut).map(|by| &by.expr)) {
+            if scope.bind(picks, &layout)?.columns().iter().any(is_provisional) {
+                return obstacle(
+                    "it picks groups by a first or last value, or by MIN or MAX of something other than a number",
+                );
+            }
+        }
         let mut outputs = Vec::new();
         for (expr, field) in outline.outputs.iter().zip(schema.fields()) {
             let scalar = scope.bind(expr, &layout)?;
-            outputs.push(if scalar.columns().iter().all(|&at| at < outline.keys.len()) {
+            outputs.push(if scalar.columns().iter().all(is_key) {
                 Output::Certain(scalar)
+            } else if scalar.columns().iter().all(|at| is_key(at) || is_provisional(at)) {
+                Output::Provisional(scalar)
             } else if !scalar.data_type().is_numeric() {
                 return obstacle(format!(
                     "its column {} depends on aggregates but is not a number",
@@ -187,6 +303,12 @@ impl Finish {
         if outputs.iter().all(|output| matches!(output, Output::Certain(_))) {
             return obstacle("it only lists groups, and no sample tells which groups it missed");
         }
+        if !outputs.iter().any(Output::is_estimated) {
+            return obstacle(
+                "it takes only first or last values, or MIN or MAX of something other than a number, which a sample \
+                 can find only for each shard key; group by that key, and leave out its NULLs",
+            );
+        }
         let order = outline.order.iter().map(|by| {
             Ok((
                 scope.bind(&comparable(by.expr.clone(), scope), &layout)?,
@@ -197,6 +319,7 @@ impl Finish {
             keys: outline.keys.len(),
             thresholds: Threshold::all(outline, &aggregates, scope),
             ranking: Criterion::of_order(outline, &aggregates, scope),
+            selection: Selection::new(outline, &aggregates, scope),
             aggregates: aggregates
                 .into_iter()
                 .zip(outline.aggregates.iter().map(|it| scope.type_of(it)))
@@ -210,6 +333,8 @@ impl Finish {
             outputs,
             schema,
             unmatched: None,
+            hides_order: false,
+            unbounded: Vec::new(),
         })
     }
 
@@ -220,7 +345,36 @@ impl Finish {
 
     /// For each column of the answer, whether it is estimated until the end.
     pub fn estimated_columns(&self) -> Vec<bool> {
-        self.outputs.iter().map(|output| !matches!(output, Output::Certain(_))).collect()
+        self.outputs.iter().map(Output::is_estimated).collect()
+    }
+
+    /// Whether a column that must be precise has a value which a sample bounds on one side only.
+    pub fn waits_for_an_extreme(&self, asked: &Asked) -> bool {
+        let counted =
+            self.outputs.iter().zip(asked.counted(&self.schema, &self.extremes())).filter(|it| it.1);
+        counted
+            .flat_map(|(output, _)| self.read_by(output))
+            .any(|it| it.is_extreme() || matches!(it, Aggregate::Distinct { .. }))
+    }
+
+    /// Whether some column has no value until the answer is exact.
+    pub fn withholds_a_column(&self) -> bool {
+        self.outputs.iter().flat_map(|it| self.read_by(it)).any(|it| matches!(it, Aggregate::Withheld))
+    }
+
+    fn read_by<'a>(&'a self, output: &'a Output) -> impl Iterator<Item = &'a Aggregate> {
+        output.scalar().columns().iter().filter_map(|at| Some(&self.aggregates[at.checked_sub(self.keys)?].0))
+    }
+
+    /// For each column that is estimated, whether that is of MIN and MAX alone.
+    fn extremes(&self) -> Vec<Option<bool>> {
+        let is_extreme = |it: &Output| it.is_estimated().then(|| self.read_by(it).all(Aggregate::is_extreme));
+        self.outputs.iter().map(is_extreme).collect()
+    }
+
+    /// For each column of the answer, whether it has no bounds and yet may change until the end.
+    pub fn provisional_columns(&self) -> Vec<bool> {
+        self.outputs.iter().map(|output| matches!(output, Output::Provisional(_))).collect()
     }
 
     pub fn exact(&self, groups: &Groups, stop: Stop) -> Result<Answer> {
@@ -287,8 +441,9 @@ impl Finish {
         sampled: usize,
         view: View,
         estimator: &dyn Estimator,
-        &Asked { confidence, max_rows, in_view, largest, ref interest }: &Asked,
+        asked: &Asked,
     ) -> Result<Answer> {
+        let &Asked { confidence, max_rows, in_view, largest, ref interest, .. } = asked;
         let returned = self.returned(&view, estimator, passing.clone())?;
         let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
         let (count, is_known) = (returned.len(), met.as_ref().is_none_or(|met| met.are_all));
@@ -331,10 +486,11 @@ impl Finish {
         };
         confidences.iter_mut().for_each(|it| *it = it.at_odds(in_view.odds(count)));
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
-        let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
-        for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
+        let (mut errors, extremes) = (vec![NO_ERRORS; rows.len() - shown.len()], self.extremes());
+        let counted = asked.counted(&self.schema, &extremes);
+        for (output, field, &counts) in izip!(&self.outputs, self.schema.fields(), &counted) {
             let mut cells: Vec<Cell> = match output {
-                Output::Certain(scalar) => {
+                Output::Certain(scalar) | Output::Provisional(scalar) => {
                     fields.push(field.as_ref().clone());
                     columns.push(widen(&view.evaluate(scalar, &shown)?, field.data_type())?);
                     bounds.push(None);
@@ -353,28 +509,43 @@ impl Finish {
                 }
             }
             let (cells, deciding) = cells.split_at(shown.len());
-            for (error, cell) in errors.iter_mut().zip(deciding) {
-                *error = worse(*error, cell.relative_half_width());
+            for (errors, cell) in errors.iter_mut().zip(deciding).filter(|_| counts) {
+                *errors = worse_of_each(*errors, asked.errors_of(cell));
             }
             let column = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
             fields.push(Field::new(field.name(), DataType::Float64, true));
             columns.push(Arc::new(column(|cell| cell.value)));
             bounds.push(Some(Bounds { low: column(|cell| cell.low), high: column(|cell| cell.high) }));
         }
-        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten().filter(|_| has_all);
+        let [error, toward] = [0, 1].map(|kind| {
+            asked.error_of(errors[..largest.len()].iter().map(|it| it[kind])).filter(|_| has_all)
+        });
+        let mut errors = errors.into_iter().map(|[_, toward]| toward).collect_vec();
+        if let Some(enough) = toward.filter(|_| asked.share < 1.0) {
+            // No group is read further than the last of those that are needed.
+            errors.iter_mut().for_each(|it| *it = it.filter(|it| it.stated < enough.stated).or(toward));
+        }
         let contenders =
             rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
         let is_ambiguous = ambiguous[..shown.len()].contains(&true);
+        let is_wanted = asked.is_met_by(toward) && asked.counts_undecided_among(sampled);
+        let undecided = match self.selection.as_ref().filter(|_| is_wanted) {
+            Some(selection) => selection.undecided(&view, estimator, sampled, asked)?,
+            None => Undecided::NONE,
+        };
         Ok(Answer {
             rows,
             bounds,
             error,
+            toward,
+            caveats: self.caveats().chain(caveats::of_extremes(&self.schema, &extremes, &counted)).collect(),
             groups: count,
             deciding: largest,
             contenders,
             sampled: None,
             is_ambiguous,
+            undecided,
         })
     }
 
@@ -458,6 +629,12 @@ impl Finish {
         Ok(passed.as_boolean().iter().positions(|passed| passed == Some(true)).map(|at| at as u32).collect())
     }
 
+    /// Groups are numbered as they are met. If that must not show, any few that come first in a tie lie evenly among all.
+    fn rank_in_a_tie(&self, group: u32) -> u32 {
+        const GOLDEN_RATIO: u32 = 0x9e37_79b9;
+        if self.hides_order { group.wrapping_mul(GOLDEN_RATIO) } else { group }
+    }
+
     /// `rows` in order, from the OFFSET on, and no more than `most`.
     fn ordered(&self, view: &View, mut rows: Vec<u32>, most: Option<usize>) -> Result<Vec<u32>> {
         let end = most.map_or(rows.len(), |most| most.saturating_add(self.skip).min(rows.len()));
@@ -466,7 +643,9 @@ impl Finish {
                 view.evaluate(scalar, &rows).map(|values| SortColumn { values, options: Some(*options) })
             });
             let by = LexicographicalComparator::try_new(&by.collect::<Result<Vec<_>>>()?)?;
-            let places = order::first((0..rows.len()).collect(), end, |&a, &b| by.compare(a, b), view.stop)?;
+            let tie = |at: usize| if self.hides_order { self.rank_in_a_tie(rows[at]) } else { 0 };
+            let is_first = |&a: &usize, &b: &usize| by.compare(a, b).then_with(|| tie(a).cmp(&tie(b)));
+            let places = order::first((0..rows.len()).collect(), end, is_first, view.stop)?;
             rows = places.into_iter().map(|at| rows[at]).collect();
         }
         Ok(rows.into_iter().take(end).skip(self.skip).collect())
@@ -477,8 +656,13 @@ fn worse(a: Option<Width>, b: Option<Width>) -> Option<Width> {
     Some(a?.zip(b?, f64::max))
 }
 
+fn worse_of_each(a: Errors, b: Errors) -> Errors {
+    [0, 1].map(|kind| worse(a[kind], b[kind]))
+}
+
 /// The other groups that may be as large as the least of `deciding`, unless there are too many. They only steer what
-/// is read next, so the variance alone judges them.
+/// is read next, so the variance alone judges them. The two doubts are added whole, which takes in more rivals early on:
+/// one that turns up after a focused round has all of that round's slices searched again.
 fn rivals(
     view: &View,
     estimator: &dyn Estimator,
@@ -492,11 +676,15 @@ fn rivals(
         (rows, estimator.half_width(group as usize, &count, confidence).map_or(rows, |doubt| doubt.measured))
     };
     let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
+    let most = (2 * deciding.len()).clamp(MOST_CONTENDERS, MOST_CONTENDERS_OF_MANY);
+    if deciding.len() > most {
+        return Ok(None);
+    }
     let mut rivals =
-        view.largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1)?;
+        view.largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), most + 1)?;
     rivals.retain(|&group| {
         let (rows, own_doubt) = size(group);
-        rows + own_doubt.hypot(doubt) >= least && !deciding.contains(&group)
+        rows + own_doubt + doubt >= least && !deciding.contains(&group)
     });
-    Ok(Some(rivals).filter(|rivals| rivals.len() + deciding.len() <= MOST_CONTENDERS))
+    Ok(Some(rivals).filter(|rivals| rivals.len() + deciding.len() <= most))
 }

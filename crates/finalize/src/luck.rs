@@ -37,7 +37,7 @@ const REACH: f64 = 2.0;
 const PASSING_BY_LUCK: f64 = 1.5;
 
 /// A lead of so many half-widths owes nothing to luck.
-const CLEAR_LEAD: f64 = 1.5;
+pub const CLEAR_LEAD: f64 = 1.5;
 /// No lead at all would call for an endless interval. A group is taken to be picked at least once in so many runs, or
 /// once for each of its rivals. With few rivals, this makes its interval at most 1.7 times as wide.
 const MOST_RUNS_FOR_A_PICK: f64 = 50.0;
@@ -84,16 +84,20 @@ pub enum InView {
     All,
     /// The first so many, at least until the reader asks for more.
     First(usize),
-    /// All, if they are no more than so many. Otherwise some, which are picked by their estimates in a way that is not known.
+    /// The `first`, if there are no more rows than `most`. Otherwise some, which are picked by their estimates in a way that is not known.
     #[serde(skip_deserializing)]
-    AllOrPicked(usize),
+    FirstOrPicked { first: usize, most: usize },
 }
 
 impl InView {
     /// Of so many `rows` that are sent, each count of the first that must hold by themselves, in ascending order. A reader
     /// may scroll on, and the next rows are nearly as lucky: of 1,000 equal `groups`, the first 25 all lie too high.
     pub(crate) fn firsts_of(self, rows: usize, groups: usize, confidence: f64) -> Vec<usize> {
-        let Self::First(first) = self else { return Vec::new() };
+        let first = match self {
+            Self::First(first) => first,
+            Self::FirstOrPicked { first, most } if groups <= most => first,
+            _ => return Vec::new(),
+        };
         let is_lucky = |count: usize| 0 < count && (count as f64) < (1.0 - confidence) * groups as f64;
         let counts = std::iter::successors(Some(first), |&count| is_lucky(count).then(|| count * SCROLLED));
         counts.take_while(|&count| count < rows).collect()
@@ -110,7 +114,7 @@ impl InView {
     /// How much less often every interval may miss, among so many rows.
     pub(crate) fn odds(self, rows: usize) -> f64 {
         match self {
-            Self::AllOrPicked(most) if rows > most => By::Test.least_odds(rows as f64),
+            Self::FirstOrPicked { most, .. } if rows > most => By::Test.least_odds(rows as f64),
             _ => 1.0,
         }
     }
@@ -194,7 +198,7 @@ impl Threshold {
 }
 
 /// Whether a group that passes it now is sure to in the end, as an aggregate that has a value keeps one.
-fn is_for_good(test: &Expr) -> bool {
+pub fn is_for_good(test: &Expr) -> bool {
     let may_lose_it = |node: &Expr| match node {
         Expr::ScalarFunction(call) => call.name() == "nullif",
         _ => matches!(node, Expr::Case(_) | Expr::TryCast(_)),

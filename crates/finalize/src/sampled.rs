@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
 use arrow::datatypes::Schema;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_estimate::{Estimator, Sample};
 use ballpark_sql::widen;
 use itertools::Itertools;
@@ -25,6 +25,8 @@ pub struct Sampled {
     pub(super) columns: Vec<ArrayRef>,
     /// For each aggregate, with the values that its formula is given.
     pub(super) formulas: Vec<Option<(Formula, Vec<Float64Array>)>>,
+    /// For each aggregate, whether it is a MIN or a MAX.
+    pub(super) are_extremes: Vec<bool>,
     /// For each measure, each group's total over the rows that have been read.
     pub(super) counted: Vec<Float64Array>,
     /// For each key.
@@ -51,7 +53,7 @@ pub struct Shape<'a> {
 impl Sampled {
     pub fn new(shape: Shape, groups: &Groups, sample: Sample, pairs: u32, stop: Stop) -> Result<Self> {
         if sample.groups() > MOST_GROUPS {
-            return Err(Error::user("too_large", "a subquery has too many groups to estimate"));
+            return Err(Error::user(Code::TooLarge, "a subquery has too many groups to estimate"));
         }
         let (finish, counted) = (shape.finish, groups.counted()?);
         let view = View { finish, groups, estimator: Some(&sample), counted: &counted, stop };
@@ -61,7 +63,7 @@ impl Sampled {
             columns.push(widen(&view.evaluate(output.scalar(), &all)?, field.data_type())?);
             match output {
                 Output::Certain(_) => {}
-                Output::Rough(_) => formulas.push(None),
+                Output::Rough(_) | Output::Provisional(_) => formulas.push(None),
                 Output::Smooth(_, formula) => {
                     let given = formula.given.iter().map(|scalar| view.floats(scalar, &all)).try_collect()?;
                     formulas.push(Some((formula.clone(), given)));
@@ -72,6 +74,12 @@ impl Sampled {
             sample: Arc::new(sample),
             columns,
             formulas,
+            are_extremes: finish
+                .extremes()
+                .into_iter()
+                .skip(shape.domains.len())
+                .map(|it| it == Some(true))
+                .collect(),
             counted,
             domains: shape.domains.to_vec(),
             are_whole: shape.are_whole,

@@ -127,7 +127,9 @@ impl Finish {
     /// `None` if that depends on its keys.
     fn of_an_empty_group(&self, scalar: &Scalar) -> Option<ArrayRef> {
         let column = |&at: &usize| match &self.aggregates[at.checked_sub(self.keys)?] {
-            (Aggregate::Count(_), of) => cast(&Int64Array::from(vec![0]), of).ok(),
+            (Aggregate::Count(_) | Aggregate::Distinct { .. }, of) => {
+                cast(&Int64Array::from(vec![0]), of).ok()
+            }
             (_, of) => Some(new_null_array(of, 1)),
         };
         scalar.evaluate(scalar.columns().iter().map(column).collect::<Option<_>>()?, 1).ok()

@@ -27,7 +27,8 @@ impl View<'_> {
     /// Those with the most joined rows, the largest first.
     pub fn largest(&self, rows: &[u32], size: impl Fn(usize) -> f64, most: usize) -> Result<Vec<u32>> {
         let sized = rows.iter().map(|&group| (size(group as usize), group)).collect();
-        let larger = |a: &(f64, u32), b: &(f64, u32)| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1));
+        let tie = |group: u32| self.finish.rank_in_a_tie(group);
+        let larger = |a: &(f64, u32), b: &(f64, u32)| b.0.total_cmp(&a.0).then(tie(a.1).cmp(&tie(b.1)));
         Ok(order::first(sized, most, larger, self.stop)?.into_iter().map(|(_, group)| group).collect())
     }
 

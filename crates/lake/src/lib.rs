@@ -10,7 +10,9 @@
 //!
 //! Everything here blocks, and must not be called on a thread that runs async tasks.
 
+mod backed_up;
 mod deleted;
+mod difference;
 mod findings;
 mod list;
 mod name_mapping;
@@ -24,22 +26,18 @@ mod store;
 mod survey;
 mod table_file;
 
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 
+pub use backed_up::BackedUpSegment;
+pub use difference::Difference;
 pub use findings::Findings;
 pub use list::{File, Listing, list};
 pub use options::{Format, Options};
+pub use read::debezium::{OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
 pub use reading::Reading;
-pub use store::{Places, canonical, is_remote, upload};
+pub use store::{Bucket, Places, canonical, is_remote, upload};
 pub use survey::{Depth, Survey, survey};
 
-/// The code of an error about a value that a survey of every row might have provided for.
-pub const UNFORESEEN: &str = "unforeseen_value";
-/// That of one which only such a survey can settle. The load is then to be surveyed whole, and made again.
-pub const SAMPLE_IN_DOUBT: &str = "sample_in_doubt";
-/// That of one about files which have no rows, and so cannot make a table.
-pub const NO_ROWS: &str = "no_rows";
-
 fn bad_file(what: impl std::fmt::Display) -> Error {
-    Error::user("bad_file", what)
+    Error::user(Code::BadFile, what)
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::bad_file;
 
 /// An entry of the table property `schema.name-mapping.default`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MappedField {
     #[serde(rename = "field-id")]
     pub id: Option<i32>,

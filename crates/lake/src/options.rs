@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::LogicalType;
 use serde::{Deserialize, Serialize};
 
 use crate::reading::find;
-use crate::{Findings, UNFORESEEN};
+use crate::{Findings, SOURCE_PREFIX};
 
 use crate::read::nested::{UUID, logical_type};
 
@@ -20,13 +20,14 @@ const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
 const INSTANT: DataType = DataType::Timestamp(TimeUnit::Nanosecond, None);
 
 /// The name of a file's column, and how much of that is the name of its outermost field.
-pub(crate) type Source<'a> = (&'a String, usize);
+pub(crate) type FileColumn<'a> = (&'a String, usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Format {
     Parquet,
     Csv,
     Json,
+    Debezium,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
@@ -55,6 +56,14 @@ pub struct Options {
     /// Add the columns that the table lacks, and leave NULL those that a file lacks
     #[arg(long)]
     pub merge_schema: bool,
+    /// Of an Excel workbook that has several, the sheet to load
+    #[arg(long, value_name = "NAME")]
+    #[serde(default)]
+    pub sheet: Option<String>,
+    /// Whether a number in merged cells of a sheet belongs to each of them, or counts once [default: refuse the file]
+    #[arg(long)]
+    #[serde(default)]
+    pub merged_numbers: Option<MergedNumbers>,
     /// Make no columns of folders named like year=2026
     #[arg(long)]
     pub ignore_folders: bool,
@@ -73,6 +82,30 @@ pub struct Options {
     #[command(flatten)]
     #[serde(default)]
     pub text: TextOptions,
+    /// A field of the `source` of Debezium's records that is to be a column. Only a client reads those records.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub source_field: Option<String>,
+    /// The table's primary key, which such a record may change.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub primary_key: Vec<String>,
+    /// The column that says which rows are deletions, if the files are a feed of changes.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub operation_column: Option<String>,
+    /// The column by which such a feed's changes are ordered.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub version_column: Option<String>,
+    /// Whether the user vouches that Debezium's deletions have no placeholders.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub whole_deletions: bool,
+    /// Whether a coordinator reads the file for a user, so that it must be small once unpacked.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_upload: bool,
     /// A name in a flag, and a column that it does not mean though it [`covers`] that.
     #[arg(skip)]
     #[serde(default)]
@@ -159,6 +192,12 @@ pub enum Treatment {
     Keep,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum MergedNumbers {
+    Repeat,
+    Once,
+}
+
 impl Options {
     /// With JSON as VARCHAR. A long load is known by this, so that one which an earlier release began is not loaded twice.
     pub fn in_stored_types(&self) -> serde_json::Value {
@@ -168,31 +207,34 @@ impl Options {
         if let Some(fields) = stored.as_object_mut().filter(|_| self.text == TextOptions::default()) {
             fields.shift_remove("text");
         }
+        if let Some(fields) = stored.as_object_mut() {
+            fields.retain(|name, value| !(value.is_null() && ["sheet", "merged_numbers"].contains(&&**name)));
+        }
         stored
     }
 
     /// Each item has the columns of one file.
-    pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<Source<'a>>>) {
+    pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<FileColumn<'a>>>) {
         let spared = BTreeSet::from_iter(files.flat_map(|columns| self.namesakes(&columns)));
         self.spared = spared.into_iter().collect();
     }
 
     /// For a file that may not have been looked at.
-    pub(crate) fn require_spared(&self, columns: &[Source]) -> Result<()> {
+    pub(crate) fn require_spared(&self, columns: &[FileColumn]) -> Result<()> {
         let Some((named, column)) = self.namesakes(columns).into_iter().find(|it| !self.spared.contains(it))
         else {
             return Ok(());
         };
         let advice = "load such files apart from the others";
         Err(Error::user(
-            UNFORESEEN,
+            Code::UnforeseenValue,
             format!("it has a column {column:?}, which {named:?} does not mean; {advice}"),
         ))
     }
 
     /// A name that is exactly that of a file's column means no other column of that file: `ID` does not mean `id`. And
     /// `price` means `price.1` only if that is a field of a struct.
-    fn namesakes(&self, columns: &[Source]) -> Vec<(String, String)> {
+    fn namesakes(&self, columns: &[FileColumn]) -> Vec<(String, String)> {
         let renamed = self.rename.iter().map(|(old, _)| old);
         let mut namesakes = Vec::new();
         for named in
@@ -214,6 +256,22 @@ impl Options {
     pub(crate) fn renamed(&self, name: &str) -> String {
         let renamed = self.rename.iter().find(|(old, _)| self.means(old, name));
         renamed.map_or(name.into(), |(old, new)| format!("{new}{}", &name[old.len()..]))
+    }
+
+    pub(crate) fn before_renaming<'a>(&'a self, name: &'a str) -> &'a str {
+        self.rename.iter().find(|(_, new)| new.eq_ignore_ascii_case(name)).map_or(name, |(old, _)| old)
+    }
+
+    /// `--columns` need not name those that say what a change is, and how new.
+    pub(crate) fn with_columns_of_changes(&self) -> Self {
+        let mut options = self.clone();
+        if !self.columns.is_empty() {
+            options
+                .columns
+                .extend(self.operation_column.iter().map(|name| self.before_renaming(name).into()));
+            options.columns.extend(self.source_field.iter().map(|name| format!("{SOURCE_PREFIX}{name}")));
+        }
+        options
     }
 
     /// What a column of the files is called from here on, or `None` if it need not be read.
@@ -278,7 +336,8 @@ pub(crate) fn is_inside(outer: &str, column: &str) -> bool {
 
 fn pair(text: &str) -> Result<(String, String)> {
     let parts = text.rsplit_once('=').filter(|(name, value)| !name.is_empty() && !value.is_empty());
-    let (name, value) = parts.ok_or_else(|| Error::user("bad_request", "it needs an = between two names"))?;
+    let (name, value) =
+        parts.ok_or_else(|| Error::user(Code::BadRequest, "it needs an = between two names"))?;
     Ok((name.into(), value.into()))
 }
 
@@ -298,7 +357,7 @@ fn typed(text: &str) -> Result<(String, DataType)> {
 fn encoding(label: &str) -> Result<String> {
     let known = encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
     let unknown =
-        || Error::user("bad_request", "it must be an encoding's name, such as windows-1252 or utf-16le");
+        || Error::user(Code::BadRequest, "it must be an encoding's name, such as windows-1252 or utf-16le");
     known.map(|it| it.name().into()).ok_or_else(unknown)
 }
 
@@ -306,6 +365,6 @@ fn one_byte(text: &str) -> Result<u8> {
     match text.as_bytes() {
         br"\t" => Ok(b'\t'),
         &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
-        _ => Err(Error::user("bad_request", "it must be one ASCII character, and not a quote")),
+        _ => Err(Error::user(Code::BadRequest, "it must be one ASCII character, and not a quote")),
     }
 }

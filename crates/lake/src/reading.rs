@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{filter_record_batch, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::Scalar;
-use ballpark_storage::{LogicalType, canonicalize, stored_field};
+use ballpark_storage::{ColumnDefault, LogicalType, canonicalize, stored_field};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +17,9 @@ use crate::options::is_inside;
 use crate::read::notation::{Decimals, Notation};
 use crate::read::values;
 use crate::survey::Guess;
-use crate::{File, Options, UNFORESEEN};
+use crate::{File, Options};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reading {
     /// The table's columns, and then those that only the filter needs.
     pub(crate) columns: Vec<Column>,
@@ -36,6 +36,9 @@ pub struct Reading {
     /// Whether a backslash escapes quotes in one of them. It then does in all that can be read so.
     #[serde(default)]
     pub(crate) has_escapes: bool,
+    /// Present if the files are the segments of a backup, of a table with these columns. Nothing else then counts.
+    #[serde(default)]
+    pub(crate) backed_up: Option<SchemaRef>,
 }
 
 /// How much of the files has been judged.
@@ -53,6 +56,8 @@ pub(crate) struct Column {
     pub name: String,
     pub data_type: DataType,
     pub logical_type: Option<LogicalType>,
+    /// That of a table's column which a file may leave out.
+    pub default: Option<ColumnDefault>,
     pub origin: Origin,
     /// Texts that mean NULL.
     pub nulls: Vec<String>,
@@ -65,6 +70,11 @@ pub(crate) struct Column {
 impl Column {
     pub fn field(&self) -> Field {
         stored_field(&self.name, self.data_type.clone(), self.logical_type)
+    }
+
+    /// Its values in rows that leave it out.
+    pub fn omitted(&self, rows: usize) -> Result<ArrayRef> {
+        self.default.as_ref().unwrap_or(&ColumnDefault::NULL).values(&self.data_type, rows)
     }
 }
 
@@ -82,9 +92,20 @@ pub(crate) enum Origin {
 }
 
 impl Reading {
+    /// For files that are [`File::backed_up`].
+    pub fn of_a_backup(schema: SchemaRef) -> Self {
+        Self { backed_up: Some(schema), ..Self::default() }
+    }
+
+    pub fn is_of_a_backup(&self) -> bool {
+        self.backed_up.is_some()
+    }
+
     /// The columns of every batch.
     pub fn schema(&self) -> SchemaRef {
-        schema_of(&self.columns[..self.stored.min(self.columns.len())])
+        self.backed_up
+            .clone()
+            .unwrap_or_else(|| schema_of(&self.columns[..self.stored.min(self.columns.len())]))
     }
 
     /// For one file of CSV. If its delimiter is not that of the sample, then nor need its decimal separator be.
@@ -102,6 +123,14 @@ impl Reading {
         reading
     }
 
+    /// For one sheet, whose workbook says from which year its serial numbers of days count.
+    pub(crate) fn counting_from_1904(mut self: Arc<Self>, does: bool) -> Arc<Self> {
+        if does {
+            Arc::make_mut(&mut self).columns.iter_mut().for_each(|it| it.notation.counts_from_1904 = true);
+        }
+        self
+    }
+
     /// The type that a Delta or Iceberg table gives a column.
     pub(crate) fn declared_type(&self, name: &str) -> Option<&DataType> {
         self.declared.iter().flatten().find(|it| it.name == name).map(|it| &it.data_type)
@@ -112,6 +141,21 @@ impl Reading {
         self.options.filter.as_deref().map(compile).transpose().map_err(|error| error.during("--where"))
     }
 
+    /// A change that a filter passes over would leave its row in the table as it was. A row's key never changes.
+    pub(crate) fn require_sound_filter(&self) -> Result<()> {
+        let (Some(filter), Some(operations)) = (self.filter()?, &self.options.operation_column) else {
+            return Ok(());
+        };
+        let lasting = || self.options.primary_key.iter().chain([operations]);
+        let mut used = filter.columns().iter().map(|&at| &self.columns[at].name);
+        let Some(name) = used.find(|name| find(lasting(), name).is_none()) else { return Ok(()) };
+        let message = format!(
+            "--where names {name}, which is not in the primary key, so a row that is deleted or ceases to meet it would \
+             stay as it was; load all the changes, and put the condition in a view"
+        );
+        Err(Error::user(Code::BadRequest, message))
+    }
+
     /// The column that a file's column of this name fills, or `None` if it is left out.
     pub(crate) fn column_for(&self, name: &str) -> Result<Option<usize>> {
         let Some(target) = self.options.target(name) else { return Ok(None) };
@@ -119,7 +163,7 @@ impl Reading {
             let known = self.columns.iter().take(self.stored).map(|column| &column.name).join(", ");
             let advice = format!("add it with --merge-schema, or leave it out with --skip {name}");
             Error::user(
-                UNFORESEEN,
+                Code::UnforeseenValue,
                 format!("column {target:?} is not in the table, which has {known}; {advice}"),
             )
         };
@@ -142,7 +186,7 @@ impl Reading {
         let columns: Vec<_> = names.iter().map(|name| self.column_for(name)).try_collect()?;
         if let Some(&twice) = columns.iter().flatten().duplicates().next() {
             let message = format!("two columns are named {:?}; rename one", self.columns[twice].name);
-            return Err(Error::user("bad_schema", message));
+            return Err(Error::user(Code::BadSchema, message));
         }
         Ok(columns)
     }
@@ -151,13 +195,15 @@ impl Reading {
     pub(crate) fn bind_all(&self, names: &[String], file: &File) -> Result<Vec<Option<usize>>> {
         let bound = self.bind(names)?;
         let constants = self.bind(&file.constants.iter().map(|(name, _)| name.clone()).collect_vec())?;
-        let is_missing = |column: &usize| !bound.iter().chain(&constants).contains(&Some(*column));
+        let is_missing = |&column: &usize| {
+            self.columns[column].default.is_none() && !bound.iter().chain(&constants).contains(&Some(column))
+        };
         match (0..self.columns.len()).find(is_missing) {
             Some(missing) if !self.options.merge_schema && self.declared.is_none() => {
                 let (name, has) = (&self.columns[missing].name, names.join(", "));
                 let advice = "give --merge-schema to leave it NULL";
                 let message = format!("the table's column {name:?} is missing; the file has {has}; {advice}");
-                Err(Error::user("schema_mismatch", message))
+                Err(Error::user(Code::SchemaMismatch, message))
             }
             _ => Ok(bound),
         }
@@ -218,7 +264,7 @@ impl Assembly {
                     let advice = "give --ignore-folders to believe the file";
                     let message =
                         format!("column {name:?} has another value in the name of a folder; {advice}");
-                    return Err(Error::user("bad_value", message));
+                    return Err(Error::user(Code::BadValue, message));
                 }
             }
         }
@@ -227,7 +273,7 @@ impl Assembly {
         let complete = |(values, column): (Option<ArrayRef>, &Column)| match values {
             Some(values) => canonicalize(values, column.logical_type)
                 .map_err(|error| error.during(format_args!("column {:?}", column.name))),
-            None => Ok(new_null_array(&column.data_type, rows)),
+            None => column.omitted(rows),
         };
         let columns: Vec<_> = columns.into_iter().zip(&self.reading.columns).map(complete).try_collect()?;
         let stored = columns[..self.schema.fields().len()].to_vec();

@@ -6,6 +6,7 @@ mod analysts;
 mod bench;
 mod data;
 mod draw;
+mod exploring;
 mod faults;
 mod files;
 mod mix;

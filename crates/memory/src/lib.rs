@@ -8,6 +8,7 @@
 //! memory fails first, and small ones carry on. Deliberately not done: counting allocations, which would tax
 //! every one of them and still not see the other programs on the machine.
 
+mod allocator;
 mod cgroup;
 mod columns;
 mod overseer;
@@ -19,14 +20,12 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 
+pub use self::allocator::{Allocator, PeakGrowth, reusing_buffers};
 pub use self::columns::{compact, rows_within, shown_bytes};
 pub use self::overseer::{Overseer, carry_on, oversee_thread, overseen};
 pub use self::system::held;
-
-/// The code of the error for a query that needs more memory than it may have.
-pub const OUT_OF_MEMORY: &str = "out_of_memory";
 
 /// Work that handles less than this costs no look at the system, and work that adds less is never refused.
 /// On a small node both are smaller, since every thread may be doing the same.
@@ -39,6 +38,9 @@ const PROMISES_LAST: Duration = Duration::from_millis(200);
 /// Taking freed memory back from the allocator slows every query, so it is done only on a node that is filling up.
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 
+/// Bytes for each core. Huge pages save up to an eighth of a query's processor time, and cost some 10 MiB for each busy core.
+const HUGE_PAGES_FROM: usize = 256 << 20;
+
 /// As good as for ever. An allocator that is told never to give memory back does not do so when asked, either.
 const KEEP_FREED: Duration = Duration::from_secs(7 * 86_400);
 /// `mi_option_purge_delay`, for which the bindings have no name.
@@ -48,6 +50,8 @@ static PROMISED: Mutex<Vec<(ThreadId, Instant, usize)>> = Mutex::new(Vec::new())
 static TIDIED: Mutex<Option<Instant>> = Mutex::new(None);
 static LARGE_WORK: Mutex<Option<Instant>> = Mutex::new(None);
 static PASSING_WORK: AtomicUsize = AtomicUsize::new(0);
+static REPEATED_WORK: AtomicUsize = AtomicUsize::new(0);
+static WORKS_BEGUN: AtomicUsize = AtomicUsize::new(0);
 static LIMIT: OnceLock<usize> = OnceLock::new();
 static TOTAL: OnceLock<usize> = OnceLock::new();
 
@@ -59,6 +63,14 @@ thread_local! {
 /// Has this process keep within less than its machine. It must come before any query.
 pub fn limit_to(bytes: usize) {
     LIMIT.get_or_init(|| bytes);
+}
+
+/// Does without huge pages on a node that has little memory for its cores. Each thread has blocks of every size, and a
+/// huge page is held whole once a byte of it is used. It must come after [`limit_to`].
+pub fn choose_page_size() {
+    if total() / std::thread::available_parallelism().map_or(1, usize::from) < HUGE_PAGES_FROM {
+        system::refuse_huge_pages();
+    }
 }
 
 /// The bytes that this process may have: its machine's, its control group's, or its own limit.
@@ -119,6 +131,26 @@ impl Drop for PassingWork {
     }
 }
 
+/// A step of long work, such as a load, whose next step will want the memory that this one frees.
+pub struct RepeatedWork(());
+
+impl RepeatedWork {
+    pub fn begin() -> Self {
+        REPEATED_WORK.fetch_add(1, Relaxed);
+        Self(())
+    }
+
+    pub fn is_under_way() -> bool {
+        REPEATED_WORK.load(Relaxed) > 0
+    }
+}
+
+impl Drop for RepeatedWork {
+    fn drop(&mut self) {
+        REPEATED_WORK.fetch_sub(1, Relaxed);
+    }
+}
+
 fn note_large_work() {
     *LARGE_WORK.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
 }
@@ -126,6 +158,12 @@ fn note_large_work() {
 /// What this thread does from now on is another piece of work.
 pub fn begin_work() {
     WORK.take();
+    WORKS_BEGUN.fetch_add(1, Relaxed);
+}
+
+/// How often any thread has called [`begin_work`].
+pub fn works_begun() -> usize {
+    WORKS_BEGUN.load(Relaxed)
 }
 
 /// Fails unless this thread's work is still wanted, and can go on to make about so many more bytes.
@@ -163,7 +201,7 @@ impl Watch {
 
 pub fn shortage() -> Error {
     let advice = "filter more rows out, or group by fewer or shorter values";
-    Error::user(OUT_OF_MEMORY, format!("the query needs more memory than a node has left; {advice}"))
+    Error::user(Code::OutOfMemory, format!("the query needs more memory than a node has left; {advice}"))
 }
 
 /// Threads that ask together all see the same free memory, since none has yet made what it asked for. So what

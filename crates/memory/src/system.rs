@@ -21,6 +21,11 @@ pub fn machine_free() -> Option<usize> {
     field("/proc/meminfo", "MemAvailable:").map(|kibibytes| kibibytes << 10)
 }
 
+pub fn refuse_huge_pages() {
+    #[cfg(target_os = "linux")]
+    nix::sys::prctl::set_thp_disable(true).ok();
+}
+
 pub fn field(file: impl AsRef<Path>, name: &str) -> Option<usize> {
     let text = read_to_string(file).ok()?;
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()

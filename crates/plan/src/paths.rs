@@ -1,17 +1,22 @@
 //! A typed query takes one of two paths: online, with estimates, or exact only.
 
-use ballpark_error::Result;
+use ballpark_error::{Code, Result};
 use ballpark_sql::{Planned, Typed, dialect};
 use datafusion::logical_expr::LogicalPlan;
 
-use crate::{ExactPlan, OnlinePlan, Source, online};
+use crate::{Avoided, ExactPlan, OnlinePlan, online, values};
 
 /// Plans a query as one aggregation over a graph of joins, if it is that.
-pub fn online(query: &Typed, avoided: &[Source]) -> Result<Planned<OnlinePlan>> {
-    let simplified = query.simplified()?;
-    match online::plan(&simplified, &query.inputs, query.schema(), query.snapshot, avoided) {
+pub fn online(query: &Typed, avoided: &Avoided) -> Result<Planned<OnlinePlan>> {
+    let simplified = values::as_lookups(query.simplified()?)?;
+    let plan =
+        |logical: &LogicalPlan| online::plan(logical, &query.inputs, query.schema(), query.snapshot, avoided);
+    // If the partitions are no shard keys, it is the window that stands in the way.
+    let by_first_rows = online::firsts::as_groups(&simplified).ok().flatten().and_then(|it| plan(&it).ok());
+    match by_first_rows.map_or_else(|| plan(&simplified), Ok) {
         Ok((mut plan, why)) => {
-            plan.second_pass = why.map(|why| exact(query, why)).transpose()?;
+            plan.second_pass =
+                why.map(|why| exact(query, why)?.widened(query.snapshot, avoided)).transpose()?;
             if let Some(partners) = plan.finish.unmatched.as_ref().and_then(|it| it.listable_without) {
                 let listing = query.with(online::key_listing::plan(&simplified, partners)?);
                 plan.key_listing = Some(exact(&listing, "it lists the keys of a left join")?);
@@ -26,7 +31,7 @@ pub fn exact(query: &Typed, reason: &str) -> Result<ExactPlan> {
     exact_as(query, query.fully_optimized()?, reason)
 }
 
-pub fn cautious(query: &Typed, code: &str) -> Result<Option<ExactPlan>> {
+pub fn cautious(query: &Typed, code: Code) -> Result<Option<ExactPlan>> {
     let reason = "it failed on a row that a join may drop";
     query.cautiously_optimized(code)?.map(|logical| exact_as(query, logical, reason)).transpose()
 }
@@ -42,6 +47,7 @@ fn exact_as(query: &Typed, optimized: LogicalPlan, reason: &str) -> Result<Exact
         segments,
         schema: query.schema(),
         given: Vec::new(),
+        edges: Vec::new(),
         wants_a_projection: false,
     })
 }

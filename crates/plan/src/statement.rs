@@ -7,12 +7,12 @@ use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{AccessChange, Projection, Selection, Stored, Table};
 use ballpark_error::Result;
 use ballpark_estimate::{Limits, Sample};
-use ballpark_finalize::{Domain, Finish, Part, Shape};
+use ballpark_finalize::{Domain, Finish, Largest, Part, Shape};
 use ballpark_finalize::{Groups, Sampled, Stop};
 use ballpark_sql::{Input, Reference, barrier};
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
-use crate::{NestedPlan, Pilot, Recipe};
+use crate::{Edge, NestedPlan, Pilot, WorkerPlan};
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each query")]
@@ -76,12 +76,12 @@ impl Statement {
 /// A query that is estimated from samples on its way to the exact answer.
 #[derive(Clone, Debug)]
 pub struct OnlinePlan {
-    pub recipe: Recipe,
-    /// For each of the recipe's inputs, the segments that its predicates do not rule out.
+    pub worker_plan: WorkerPlan,
+    /// For each of the worker plan's inputs, the segments that its predicates do not rule out.
     pub segments: Vec<Selection>,
     /// Those that it reads in the place of tables.
     pub projections: Vec<Arc<Projection>>,
-    /// Each input whose columns are in one of those, with the input that reads it.
+    /// Each input whose columns are in one of those or in a widened input, with the input that reads them.
     pub absorbed: Vec<(usize, usize)>,
     /// What should be measured, so that a better plan can take its place.
     pub pilot: Pilot,
@@ -107,6 +107,8 @@ pub struct OnlinePlan {
     pub(crate) pairs_with_last_key: f64,
     /// About how many rows its filters leave, if no join multiplies them.
     pub(crate) joined_rows: f64,
+    /// Whether its driver's rows must be scattered whatever the query is.
+    pub(crate) is_unshuffled: bool,
     /// The inputs that must be scattered if an outer query can choose among the groups.
     pub(crate) singled_out_by_groups: ballpark_sql::columns::Inputs,
     /// What is read and how each join is made, in lines of words.
@@ -114,6 +116,16 @@ pub struct OnlinePlan {
 }
 
 impl OnlinePlan {
+    /// Whether a sample draws its driver's units apart from their neighbours, at a page for each.
+    pub fn is_scattered(&self) -> bool {
+        self.is_unshuffled || self.worker_plan.sizings[self.worker_plan.rows.driver()].units.are_scattered
+    }
+
+    /// Whether it reads a projection that has rows of its own. A dealt table is of no use to an exact answer.
+    pub(crate) fn reads_a_copy(&self) -> bool {
+        self.projections.iter().any(|it| !it.definition.is_dealt())
+    }
+
     /// Its groups after so many pairs of slices, for an outer query to read.
     pub fn sampled(&self, groups: &Groups, sample: Sample, pairs: u32, stop: Stop) -> Result<Sampled> {
         let shape = Shape {
@@ -128,7 +140,7 @@ impl OnlinePlan {
 
     /// Before the first round.
     pub(crate) fn unread(&self) -> Result<Sampled> {
-        let (keys, measures) = (self.recipe.groups.iter(), self.recipe.measures.iter());
+        let (keys, measures) = (self.worker_plan.groups.iter(), self.worker_plan.measures.iter());
         let groups = Groups {
             keys: keys.map(|key| arrow::array::new_empty_array(key.data_type())).collect(),
             measures: measures.map(|measure| arrow::array::new_empty_array(&measure.data_type())).collect(),
@@ -143,6 +155,14 @@ pub struct Expected {
     pub groups: f64,
     /// The share of the driver's rows that pass its filters.
     pub passing: f64,
+}
+
+impl Expected {
+    /// The least of the largest groups has about one row in so many. That of 20 among 2,000 has at most one in 20, and one
+    /// in 2,000 if all are alike. The guess lies between: one in 200.
+    pub fn one_in(self, largest: Largest) -> f64 {
+        (self.groups * self.groups.min(largest.count() as f64)).sqrt()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -168,6 +188,8 @@ pub struct ExactPlan {
     pub row_bytes: usize,
     /// Of an outer query, the rows of the blocks that it reads.
     pub given: Vec<RecordBatch>,
+    /// Those of its [wide scans](crate::WideSource).
+    pub edges: Vec<Edge>,
     /// Whether some aggregation in it could read one.
     pub wants_a_projection: bool,
 }

@@ -1,23 +1,22 @@
 //! What a statement that changes a table or a view comes to.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{filter_record_batch, not};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{AccessChange, Change, Definition, Table};
+use ballpark_catalog::{AccessChange, Change, Definition, Privilege, Revert, Table, TableReplacement};
 use ballpark_error::Result;
 use ballpark_sql::Scalar;
 use ballpark_storage::{SegmentId, convert};
 use datafusion::logical_expr::Expr;
 use serde::{Deserialize, Serialize};
 
-use crate::ExactPlan;
+use crate::{ExactPlan, MergePlan, UpsertPlan};
 
 #[derive(Clone, Debug)]
 pub enum Write {
-    /// DELETE, UPDATE, and most of ALTER TABLE.
+    /// DELETE and UPDATE.
     Correct(CorrectionPlan),
     /// INSERT and CREATE TABLE AS. The query gives every column of the table. A copy of something closed is `closing`
     /// its name first.
@@ -27,24 +26,78 @@ pub enum Write {
         creates: bool,
         if_not_exists: bool,
         closing: Vec<AccessChange>,
+        /// Present if the table that it creates takes another's place.
+        replacement: Option<Box<TableReplacement>>,
+    },
+    Merge(MergePlan),
+    Upsert(UpsertPlan),
+    /// ALTER TABLE, to give the table this primary key. With no columns it has none.
+    PrimaryKey {
+        table: Arc<Table>,
+        key: Vec<usize>,
     },
     /// What the catalog alone can do, and a few words on what that was.
-    Define { change: Change, outcome: String },
+    Define {
+        change: Change,
+        outcome: String,
+    },
+    /// RESTORE TABLE and UNDROP TABLE.
+    Revert {
+        revert: Box<Revert>,
+        outcome: String,
+    },
     /// IF EXISTS or IF NOT EXISTS has found nothing to do.
-    Nothing { outcome: String },
+    Nothing {
+        outcome: String,
+    },
     /// The same for a projection.
-    SameLayout { outcome: String },
+    SameLayout {
+        outcome: String,
+    },
+}
+
+impl Write {
+    /// If it changes only the rows of a table: that table's name, and the privileges that it takes.
+    pub fn privileges(&self) -> Option<(&str, Vec<Privilege>)> {
+        match self {
+            Self::Append { table, creates: false, .. } => Some((&table.name, vec![Privilege::Insert])),
+            Self::Merge(plan) => Some((&plan.table.name, plan.privileges.clone())),
+            Self::Upsert(UpsertPlan { table, update: None, .. }) => {
+                Some((&table.name, vec![Privilege::Insert]))
+            }
+            Self::Upsert(UpsertPlan { table, .. }) => {
+                Some((&table.name, vec![Privilege::Insert, Privilege::Update]))
+            }
+            Self::Correct(CorrectionPlan { table, rewrite, .. }) => Some((
+                &table.name,
+                vec![if rewrite.deletes() { Privilege::Delete } else { Privilege::Update }],
+            )),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct CorrectionPlan {
     pub table: Arc<Table>,
-    pub becomes: Definition,
-    /// `None` if only names change.
-    pub rewrite: Option<Rewrite>,
-    /// How many rows match, for the segments whose statistics say that it is none or all.
-    pub known_matches: HashMap<SegmentId, u64>,
+    pub rewrite: Rewrite,
+    pub filter: RowFilter,
+    /// It is a TRUNCATE, after which no file counts as loaded into the table.
+    pub forgets_files: bool,
     pub(crate) condition: Option<Expr>,
+}
+
+/// The condition of a rewrite, as tests that a row must all pass. Columns are numbered as in the table.
+#[derive(Clone, Debug, Default)]
+pub struct RowFilter {
+    /// A column, and the values of which it must have one.
+    pub among: Option<(usize, ArrayRef)>,
+    /// Columns, each with the stored integers that it must lie between.
+    pub ranges: Vec<(usize, (i64, i64))>,
+    /// Each is asked only of the rows that have passed all that comes before it.
+    pub predicates: Vec<Scalar>,
+    /// Of the segments that the table had when it was planned, only these can have such a row.
+    pub candidates: Option<Vec<SegmentId>>,
 }
 
 /// What becomes of a table's rows. It travels to the workers.
@@ -78,14 +131,7 @@ impl Rewrite {
         Self { columns: Vec::new(), ..self.clone() }
     }
 
-    /// One that adds columns of NULLs, up to so many in all.
-    pub fn widening(table: &Table, width: usize) -> Self {
-        let mut columns = unchanged(table);
-        columns.resize(width, None);
-        Self { schema: table.schema.clone(), condition: None, columns }
-    }
-
-    /// Whether it adds or drops any.
+    /// Whether it adds or drops any, as those do that catalogs before format 18 record for ALTER TABLE.
     pub fn alters_columns(&self) -> bool {
         let adds = self.columns.iter().any(Option::is_none);
         adds || !self.deletes() && self.columns.len() != self.schema.fields().len()

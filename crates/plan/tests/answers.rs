@@ -15,8 +15,9 @@ fn snapshot() -> Snapshot {
     let fields = ["k", "a", "b"].map(|name| Field::new(name, DataType::Int64, true));
     let columns = vec![ColumnStats { range: Some((0, 500)), distinct: 500, ..ColumnStats::default() }; 3];
     let columns = columns.into_iter().collect();
-    let info = SegmentInfo { id: SegmentId::random(), partition: None, rows: 1_000, bytes: 0, columns };
-    let segments = [Arc::new(Stored { info, holders: Vec::new() })].into_iter().collect();
+    let info =
+        SegmentInfo { id: SegmentId::random(), partition: None, stored_rows: 1_000, bytes: 0, columns };
+    let segments = [Arc::new(Stored::new(info, Vec::new()))].into_iter().collect();
     let schema = Arc::new(Schema::new(fields.to_vec()));
     let table = Table {
         id: 1,
@@ -55,9 +56,9 @@ impl Estimator for Known {
 /// Group `i` has the key `i`. A tenth of each total has been counted.
 fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
     let Ok(Statement::Online(plan)) = plan(sql, &snapshot()) else { panic!("{sql} is not online") };
-    assert_eq!(plan.recipe.measures.len(), known.0[0].len(), "the number of measures");
+    assert_eq!(plan.worker_plan.measures.len(), known.0[0].len(), "the number of measures");
     let totals = |measure: usize| -> ArrayRef {
-        let share = if matches!(plan.recipe.measures[measure], Measure::Min(_) | Measure::Max(_)) {
+        let share = if matches!(plan.worker_plan.measures[measure], Measure::Min(_) | Measure::Max(_)) {
             1.0
         } else {
             0.1
@@ -68,7 +69,7 @@ fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
     };
     let groups = Groups {
         keys: vec![Arc::new(Int64Array::from_iter_values(0..known.groups() as i64))],
-        measures: (0..plan.recipe.measures.len()).map(totals).collect(),
+        measures: (0..plan.worker_plan.measures.len()).map(totals).collect(),
     };
     plan.finish
         .estimate(
@@ -80,6 +81,9 @@ fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
                 in_view: Default::default(),
                 largest: Default::default(),
                 interest: None,
+                share: 1.0,
+                columns: Vec::new(),
+                until: None,
             },
             &|| Ok(()),
         )

@@ -163,7 +163,8 @@ impl Question {
 impl Table {
     /// Requires this to be `oracle`'s answer to any query, in order if the query has an ORDER BY.
     pub fn must_answer(&self, sql: &str, oracle: &dyn Oracle) -> Result<()> {
-        let ordered = parse(sql)?.order_by.is_some();
+        // The parser does not know DuckDB's ASOF JOIN, and only the ORDER BY matters here.
+        let ordered = parse(&sql.replace(" ASOF ", " "))?.order_by.is_some();
         oracle.answer(sql).and_then(|truth| self.must_equal(&truth, ordered)).with_context(|| sql.to_owned())
     }
 }

@@ -102,10 +102,11 @@ impl Update {
     }
 
     /// The share of its intervals that hold their values in the exact answer, in the column where that is least. Rows meet
-    /// by the columns that are not estimated. `None` if no interval can be judged so.
+    /// by the columns that are neither estimated nor provisional. `None` if no interval can be judged so.
     pub fn coverage_of(&self, exact: &Table) -> Option<f64> {
-        let (estimated, keys): (Vec<_>, Vec<_>) =
+        let (estimated, mut keys): (Vec<_>, Vec<_>) =
             (0..self.table.columns.len()).partition(|&at| self.extra["estimated"][at] == true);
+        keys.retain(|&at| self.extra.get("provisional").is_none_or(|each| each[at] != true));
         let truths: HashMap<_, _> = exact.rows.iter().map(|row| (key_of(row, &keys), row)).collect();
         let share = |at: usize| {
             let holds = |row: &Vec<Value>| {

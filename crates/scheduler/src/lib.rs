@@ -1,8 +1,11 @@
 //! Who runs what, and when.
 //!
 //! [`scatter`] runs a set of items on workers, each exactly once, with hedging and retries. [`pool`] orders the jobs
-//! on one node's threads, and [`fairness`] shares those among users. Nothing here knows what a task computes.
+//! on one node's threads, and [`fairness`] shares those among users. [`planner`] has the threads that plan statements.
+//! Nothing here knows what a task computes.
 
+pub mod cost;
 pub mod fairness;
+pub mod planner;
 pub mod pool;
 pub mod scatter;

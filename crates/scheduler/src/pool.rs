@@ -13,16 +13,19 @@
 //! A job is meant to be short, but one of a join on no key can take minutes. Once it has run for long, it no longer
 //! stands in the way of users who have no such job, who get threads beside it.
 //!
-//! A thread that must wait for the disk does not count as computing, so another takes the next job meanwhile.
+//! A thread that must wait for the disk does not count as computing, so another takes the next job meanwhile. Nor does an urgent
+//! one that is found asleep for any other reason: it may wait for a slow worker's answer, or for a lock that a background thread
+//! has. With two threads, two such jobs would otherwise stop every query, since each round needs every worker.
 //!
 //! Threads start when there is work for them and end when there has been none, since a thousand idle
 //! workers may share a host.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::Reader;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -42,6 +45,8 @@ const LONG_JOB: Duration = Duration::from_secs(1);
 const MOST_LONG_JOBS: usize = 4;
 /// So many more may, for a user who has no job running. It is more than the analysts that Ballpark is built for.
 const MOST_FIRST_JOBS: usize = 256;
+/// While urgent jobs queue, the threads of those that have run for so long are looked at so often.
+const LOOK_EVERY: Duration = Duration::from_millis(25);
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 /// A thread that has a lane's lock for longer than this has lost its core.
 const LONGEST_HOLD: Duration = Duration::from_micros(200);
@@ -105,6 +110,8 @@ fn from_age<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error>
     Deserialize::deserialize(deserializer).map(|age| now().saturating_sub(i64::from_le_bytes(age)))
 }
 
+/// Its clones share its threads.
+#[derive(Clone)]
 pub struct Pool {
     threads: usize,
     urgent: Arc<Lane>,
@@ -128,10 +135,45 @@ struct Queue {
     jobs: FairQueue<Ticket, Job>,
     tickets: u64,
     threads: usize,
-    /// The jobs that have begun: whose, and when.
-    running: Vec<(u32, Instant)>,
+    /// The jobs that have begun.
+    running: Vec<Running>,
     /// How many of those wait for the disk.
     waiting: usize,
+}
+
+struct Running {
+    user: u32,
+    began: Instant,
+    thread: Thread,
+    /// As of `looked`.
+    is_asleep: bool,
+    looked: Instant,
+}
+
+impl Queue {
+    fn look_for_sleepers(&mut self) {
+        let now = Instant::now();
+        for job in self.running.iter_mut().filter(|job| now >= job.looked + LOOK_EVERY) {
+            (job.is_asleep, job.looked) = (job.thread.is_asleep(), now);
+        }
+    }
+}
+
+/// As the kernel knows it. Only Linux tells whether it is asleep.
+#[derive(Clone)]
+struct Thread(std::thread::ThreadId, Option<Arc<Path>>);
+
+impl Thread {
+    fn current() -> Self {
+        let folder = std::fs::canonicalize("/proc/thread-self").ok();
+        Self(std::thread::current().id(), folder.map(|it| it.join("stat").into()))
+    }
+
+    /// One that only waits for a core is not.
+    fn is_asleep(&self) -> bool {
+        let stat = self.1.as_ref().and_then(|path| std::fs::read_to_string(path).ok());
+        stat.is_some_and(|it| it.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['S', 'D'])))
+    }
 }
 
 impl Pool {
@@ -152,7 +194,11 @@ impl Pool {
 
     /// Another of the same kind, with threads of its own.
     pub fn twin(&self) -> Self {
-        Self::with(self.threads, self.background.give_way.unwrap_or(give_way))
+        self.twin_of(self.threads)
+    }
+
+    pub fn twin_of(&self, threads: usize) -> Self {
+        Self::with(threads, self.background.give_way.unwrap_or(give_way))
     }
 
     pub fn threads(&self) -> usize {
@@ -183,15 +229,14 @@ impl Pool {
             }
         };
         let place = self.enqueue(share, priority, Box::new(job)).await?;
+        let mut wait = if priority == Priority::Background { LONG_JOB / 4 } else { LOOK_EVERY };
         loop {
-            if let Ok(result) = timeout(LONG_JOB / 4, &mut result).await {
+            if let Ok(result) = timeout(wait, &mut result).await {
                 return result.map_err(Error::bug)?;
             }
-            if let Some(mut queue) = place.lane.queue.try_lock()
-                && queue.jobs.users().any(|user| place.lane.has_place_for(user, &queue))
-            {
-                _ = place.lane.rouse(&mut queue);
-            }
+            // A long queue must not keep the network's threads busy.
+            wait = (2 * wait).min(LONG_JOB / 4);
+            place.lane.make_way();
         }
     }
 
@@ -204,7 +249,7 @@ impl Pool {
             sleep(LOCK_AGAIN_AFTER).await;
         };
         if queue.jobs.len() >= MAX_QUEUED {
-            return Err(Error::transient("overloaded", "this node has too many tasks waiting"));
+            return Err(Error::transient(Code::Overloaded, "this node has too many tasks waiting"));
         }
         lane.rouse(&mut queue)?;
         queue.tickets += 1;
@@ -219,7 +264,7 @@ pub fn while_awaited<T>(job: impl FnOnce() -> T) -> (impl FnOnce() -> T, DropGua
     let dropped = CancellationToken::new();
     let guard = dropped.clone().drop_guard();
     let stop = move || match dropped.is_cancelled() {
-        true => Err(Error::transient("cancelled", "nobody waits for this work")),
+        true => Err(Error::transient(Code::Cancelled, "nobody waits for this work")),
         false => Ok(()),
     };
     (move || ballpark_memory::overseen(stop, job), guard)
@@ -248,20 +293,32 @@ impl Lane {
     /// How many jobs may have begun.
     fn places(&self, queue: &Queue) -> usize {
         let most = if self.give_way.is_some() { MOST_WAITING_IN_BACKGROUND } else { MOST_WAITING_FOR_DISK };
-        self.cores + queue.waiting.min(most)
+        let asleep = queue.running.iter().filter(|job| job.is_asleep).count();
+        self.cores + queue.waiting.max(asleep).min(most)
+    }
+
+    /// Has a job begin, if those that run no longer stand in its way.
+    fn make_way(self: &Arc<Self>) {
+        let Some(mut queue) = self.queue.try_lock().filter(|queue| !queue.jobs.is_empty()) else { return };
+        if self.give_way.is_none() {
+            queue.look_for_sleepers();
+        }
+        if queue.jobs.users().any(|user| self.has_place_for(user, &queue)) {
+            _ = self.rouse(&mut queue);
+        }
     }
 
     /// The users of the jobs that have run for long, and that others may pass.
     fn long_jobs<'a>(&self, queue: &'a Queue) -> impl Iterator<Item = u32> + use<'a> {
         let now = Instant::now();
-        let long = queue.running.iter().filter(move |(_, began)| *began + LONG_JOB < now);
-        long.map(|&(user, _)| user).take(MOST_LONG_JOBS * self.cores + MOST_FIRST_JOBS)
+        let long = queue.running.iter().filter(move |job| job.began + LONG_JOB < now);
+        long.map(|job| job.user).take(MOST_LONG_JOBS * self.cores + MOST_FIRST_JOBS)
     }
 
     fn has_place_for(&self, user: u32, queue: &Queue) -> bool {
         let (running, places) = (queue.running.len(), self.places(queue));
         let may_pass = || {
-            let is_first = queue.running.iter().all(|&(other, _)| other != user);
+            let is_first = queue.running.iter().all(|job| job.user != user);
             let most = if is_first { usize::MAX } else { MOST_LONG_JOBS * self.cores };
             running < places + self.long_jobs(queue).count().min(most)
                 && self.long_jobs(queue).all(|it| it != user)
@@ -284,17 +341,23 @@ impl Lane {
         self.give_way.inspect(|give_way| give_way());
         let lane = self.clone();
         Reader { is_urgent: self.give_way.is_none(), idling: Box::new(move |wait| lane.idle(wait)) }.adopt();
-        let mut queue = self.queue.lock();
+        let (thread, mut queue) = (Thread::current(), self.queue.lock());
         loop {
             let mut jobs = std::mem::take(&mut queue.jobs);
             let next = jobs.pop_among(|user| self.has_place_for(user, &queue));
             queue.jobs = jobs;
             if let Some((user, job)) = next {
-                let own = (user, Instant::now());
-                queue.running.push(own);
+                let began = Instant::now();
+                queue.running.push(Running {
+                    user,
+                    began,
+                    thread: thread.clone(),
+                    is_asleep: false,
+                    looked: began,
+                });
                 ballpark_memory::begin_work();
-                MutexGuard::unlocked(&mut queue, job);
-                let at = queue.running.iter().position(|&other| other == own);
+                MutexGuard::unlocked(&mut queue, || ballpark_memory::reusing_buffers(job));
+                let at = queue.running.iter().position(|job| job.thread.0 == thread.0);
                 queue.running.remove(at.expect("only its own thread takes a job off the list"));
             } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.is_empty() {
                 queue.threads -= 1;
@@ -336,6 +399,17 @@ fn take_only_idle_time() {
 
 fn without_panic<T>(job: impl FnOnce() -> Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|panic| Err(Error::panicked("a task", panic)))
+}
+
+/// Runs work that computes, or waits for a disk, away from the network's threads.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let (work, _waiting) = while_awaited(work);
+    tokio::task::spawn_blocking(work).await.map_err(Error::bug)?
+}
+
+/// The processor time that this thread has had.
+pub fn thread_time() -> Result<Duration> {
+    nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).map_err(Error::bug)
 }
 
 #[cfg(test)]
@@ -432,6 +506,16 @@ mod tests {
         };
         let compute = move || Ok(release.send(()).is_ok());
         let both = tokio::join!(pool.run(Priority::FIRST, read), pool.run(Priority::FIRST, compute));
+        assert_eq!(both, (Ok(true), Ok(true)));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn an_urgent_job_that_sleeps_for_any_reason_lends_its_core() {
+        let (pool, (release, held)) = (Pool::new(1), mpsc::channel());
+        let sleep = move || Ok(held.recv_timeout(Duration::from_secs(20)).is_ok());
+        let compute = move || Ok(release.send(()).is_ok());
+        let both = tokio::join!(biased; pool.run(Priority::FIRST, sleep), pool.run(Priority::FIRST, compute));
         assert_eq!(both, (Ok(true), Ok(true)));
     }
 

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use ballpark_cluster::{Caller, Cancellation, Coordinator, HistoryEntry, Update};
-use ballpark_error::{Error, Result};
+use ballpark_cluster::{Caller, Cancellation, Coordinator, HistoryEntry, Profile, Update};
+use ballpark_error::{Code, Error, Result};
+use ballpark_finalize::USABLE;
 use futures::Stream;
 
 use crate::gateway::Gateway;
 
-/// As in the metric of the time to a usable answer.
-const USABLE: f64 = 0.01;
-
 pub struct Audit {
     coordinator: Arc<Coordinator>,
     began: Instant,
+    profile: Option<Profile>,
     pub entry: HistoryEntry,
     /// That of a statement or a change, until its outcome is known.
     pub unfinished: Option<Cancellation>,
@@ -28,13 +27,21 @@ impl Gateway {
             ..HistoryEntry::new(&caller.name, action, statement)
         };
         self.coordinator.record_beginning(entry.clone());
-        Audit { coordinator: self.coordinator.clone(), began: Instant::now(), entry, unfinished: None }
+        Audit {
+            coordinator: self.coordinator.clone(),
+            began: Instant::now(),
+            profile: None,
+            entry,
+            unfinished: None,
+        }
     }
 }
 
 impl Audit {
     pub async fn of<T>(&mut self, action: impl Future<Output = Result<T>>) -> Result<T> {
-        let outcome = action.await.inspect_err(|error| self.refused(error));
+        let outcome = ballpark_catalog::on_behalf_of(&self.entry.user_name, action)
+            .await
+            .inspect_err(|error| self.refused(error));
         self.unfinished = None;
         outcome.inspect(|_| self.done())
     }
@@ -60,11 +67,12 @@ impl Audit {
 
     pub fn refused(&mut self, error: &Error) {
         self.unfinished = None;
-        self.entry.outcome = if error.code == "forbidden" { "forbidden" } else { "failed" }.into();
+        self.entry.outcome = if error.code == Code::Forbidden { "forbidden" } else { "failed" }.into();
         self.entry.error = Some(error.to_string());
     }
 
     pub fn note(&mut self, update: &Update) {
+        self.profile.get_or_insert_with(|| update.profile.clone());
         let entry = &mut self.entry;
         entry.query_id.get_or_insert_with(|| update.query_id.clone());
         (entry.rows_read, entry.bytes_moved) =
@@ -84,7 +92,10 @@ impl Drop for Audit {
     fn drop(&mut self) {
         if self.unfinished.as_ref().is_some_and(|statement| !statement.cancel()) {
             let message = "its client left during the commit, so it may have taken effect";
-            self.refused(&Error::transient("outcome_unknown", message));
+            self.refused(&Error::transient(Code::OutcomeUnknown, message));
+        }
+        if let Some(profile) = &self.profile {
+            profile.record_in(&mut self.entry, &self.coordinator.catalog.known());
         }
         let elapsed_ms = self.began.elapsed().as_millis() as u64;
         self.coordinator.record(HistoryEntry { elapsed_ms, ..std::mem::take(&mut self.entry) });

@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use bytes::{BufMut, Bytes, BytesMut};
 
 /// The text of each row that is not NULL.
@@ -14,7 +14,7 @@ pub fn texts<'a>(
 ) -> Result<impl Fn(usize) -> Result<String> + use<'a>> {
     let formatter = ArrayFormatter::try_new(array, options)?;
     let unwritable =
-        |why| Error::user("overflow", format!("the answer has a value that cannot be written: {why}"));
+        |why| Error::user(Code::Overflow, format!("the answer has a value that cannot be written: {why}"));
     Ok(move |row| match infinity(array, row) {
         Some(sign) => Ok(if sign > 0 { "infinity" } else { "-infinity" }.into()),
         None => formatter.value(row).try_to_string().map_err(unwritable),

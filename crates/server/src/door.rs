@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -111,7 +111,10 @@ impl Held {
         if bytes > self.bytes && all > if bytes < SHORT_BYTES { 2 * most } else { most } {
             let what =
                 format!("{}'s requests and prepared statements hold {} MiB here", self.user, most >> 20);
-            return Err(Error::transient("overloaded", format!("{what}; send fewer at once, or close some")));
+            return Err(Error::transient(
+                Code::Overloaded,
+                format!("{what}; send fewer at once, or close some"),
+            ));
         }
         match all {
             0 => held.remove(&self.user),
@@ -122,7 +125,7 @@ impl Held {
     }
 
     /// Waits until its user's other loads leave room for a message, within an eighth of the memory. A longer one comes alone.
-    pub async fn room_for_rows(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+    pub async fn room_for_rows(&self, bytes: usize) -> Option<Room> {
         if bytes <= SHORT_MESSAGE_BYTES {
             return None;
         }
@@ -135,7 +138,18 @@ impl Held {
             *known = Arc::downgrade(&room);
             room
         };
-        room.acquire_many_owned((bytes >> 10).min(most) as u32).await.ok()
+        room.acquire_many_owned((bytes >> 10).min(most) as u32).await.ok().map(Room)
+    }
+}
+
+/// For one long message of a load.
+pub struct Room(OwnedSemaphorePermit);
+
+impl Room {
+    /// Whether another load may be waiting for it. One that waits takes all that is left meanwhile.
+    pub fn is_wanted(&self) -> bool {
+        let all = self.0.semaphore();
+        Arc::strong_count(all) > 1 && all.available_permits() == 0
     }
 }
 
@@ -163,7 +177,7 @@ impl Unfetched {
         let before = all.get(&self.user).copied().unwrap_or(0);
         if bytes > self.bytes && before > most {
             let what = format!("{}'s cursors hold over {} MiB of rows here", self.user, most >> 20);
-            return Err(Error::transient("overloaded", format!("{what}; fetch those, or close some")));
+            return Err(Error::transient(Code::Overloaded, format!("{what}; fetch those, or close some")));
         }
         match before - self.bytes + bytes {
             0 => all.remove(&self.user),
@@ -246,8 +260,9 @@ impl Visitor {
         if self.door.is_closing() {
             return Err(stopping());
         }
-        let full =
-            |what| Error::transient("overloaded", format!("{what}; close some, or try another coordinator"));
+        let full = |what| {
+            Error::transient(Code::Overloaded, format!("{what}; close some, or try another coordinator"))
+        };
         let mut by_user = by_user.lock();
         let own = by_user.get(user).copied().unwrap_or(0);
         if own >= FEW_PLACES && MAX_GUESTS as usize - places.available_permits() >= *crowd {
@@ -328,7 +343,7 @@ impl Drop for Visitor {
 }
 
 fn stopping() -> Error {
-    Error::transient("stopping", "this coordinator is stopping; connect to another, or again shortly")
+    Error::transient(Code::Stopping, "this coordinator is stopping; connect to another, or again shortly")
 }
 
 impl Strangers {
@@ -396,7 +411,7 @@ mod tests {
         };
         let mut guests: Vec<_> = (0..).map_while(guest).collect();
         assert_eq!(guests.len(), MAX_GUESTS as usize);
-        assert_eq!(door.arrive(HERE.into()).welcome("ada", "").unwrap_err().code, "overloaded");
+        assert_eq!(door.arrive(HERE.into()).welcome("ada", "").unwrap_err().code.as_str(), "overloaded");
         guests.pop();
         assert!(guest(0).is_some());
     }

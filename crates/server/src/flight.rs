@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrowPrimitiveType, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, IntervalMonthDayNanoType, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, IntervalMonthDayNanoType, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::encode::FlightDataEncoderBuilder;
@@ -23,7 +23,7 @@ use arrow_flight::{
     Action, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket,
 };
 use ballpark_cluster::Caller;
-use ballpark_error::{Error, Kind};
+use ballpark_error::{Code, Error, Kind};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -32,17 +32,16 @@ use serde::{Deserialize, Serialize};
 use tonic::metadata::MetadataMap;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::{Code, Request, Response, Status};
+use tonic::{Request, Response, Status};
 
-use crate::earshot::Earshot;
 use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length, check_sql};
 use crate::held::held_pieces;
+use crate::liveness::ClientLiveness;
 use crate::precision::{Precision, SETTINGS};
 use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
 use crate::{ipc, text};
 
 const CATALOG: &str = "ballpark";
-const SCHEMA: &str = "public";
 
 type Info = Result<Response<FlightInfo>, Status>;
 type Rows = Result<Response<BoxStream<'static, Result<FlightData, Status>>>, Status>;
@@ -97,7 +96,7 @@ impl Flight {
 
     /// With their address, for the history.
     fn sender<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
-        let address = request.extensions().get().and_then(Earshot::address);
+        let address = request.extensions().get().and_then(ClientLiveness::address);
         Ok(Caller { address, ..self.caller(request.metadata())? })
     }
 
@@ -125,11 +124,11 @@ impl Flight {
     }
 
     async fn run(&self, sql: &str, request: Request<()>) -> Result<Whole, Status> {
-        let (headers, earshot) = (request.metadata(), request.extensions().get::<Earshot>().cloned());
-        let earshot = earshot.ok_or_else(|| status(Error::bug("a call came without a connection")))?;
+        let (headers, liveness) = (request.metadata(), request.extensions().get::<ClientLiveness>().cloned());
+        let liveness = liveness.ok_or_else(|| status(Error::bug("a call came without a connection")))?;
         let caller = self.caller(headers)?;
         self.0
-            .whole(sql, precision(self.0.precision(&caller), headers)?, &caller, earshot)
+            .whole(sql, precision(self.0.precision(&caller), headers)?, &caller, liveness)
             .await
             .map_err(status)
     }
@@ -160,9 +159,11 @@ impl FlightSqlService for Flight {
         if text::changes_tables(&sql) {
             return Err(Status::invalid_argument("a ticket is for a query, and cannot change anything"));
         }
+        let require_welcome = self.0.welcome_check(self.caller(request.metadata())?);
         let whole = self.run(&sql, request.map(drop)).await?;
         let (schema, notice) = (whole.rows.schema(), whole.notice.clone().unwrap_or_default());
-        Ok(send(&schema, held_pieces(whole, self.0.coordinator.clone()), notice))
+        let pieces = held_pieces(whole, self.0.coordinator.clone());
+        Ok(send(&schema, pieces.map(move |piece| require_welcome().and(piece)), notice))
     }
 
     async fn do_put_statement_update(
@@ -179,18 +180,26 @@ impl FlightSqlService for Flight {
         request: Request<Action>,
     ) -> Result<sql::ActionCreatePreparedStatementResult, Status> {
         self.check(&action.query, &request)?;
-        // With parameters, the columns are known only once their values are.
-        let mut dataset_schema = Bytes::new();
-        if text::parameter_count(&action.query) == 0 {
-            let schema = self.describe(&action.query, &request).await?;
-            IpcMessage(dataset_schema) = SchemaAsIpc::new(&schema, &IpcWriteOptions::default())
-                .try_into()
-                .map_err(status::<arrow::error::ArrowError>)?;
-        }
+        let sql = &action.query;
+        let types = self.0.parameter_types(sql, &self.sender(&request)?).await.map_err(status)?;
+        let types = Vec::from_iter(types.into_iter().map(|it| Some(it?.data_type)));
+        let null =
+            |of: &Option<DataType>| Some(text::literal(None, Some(&ballpark_sql::type_name(of.as_ref()?))));
+        // The columns may depend on the type of a parameter, or even on its value. They are then told with the answer.
+        let columns = match types.iter().map(null).collect::<Option<Vec<_>>>() {
+            _ if types.is_empty() => Some(self.describe(sql, &request).await?),
+            Some(nulls) => self.describe(&text::bind(sql, &nulls).map_err(status)?, &request).await.ok(),
+            None => None,
+        };
+        let field = |(number, of): (usize, &Option<DataType>)| {
+            Field::new(format!("${number}"), of.as_ref().map_or(DataType::Null, widely_known), true)
+        };
+        let parameter_schema = as_ipc(&Schema::new(Vec::from_iter((1..).zip(&types).map(field))))?;
+        let dataset_schema = columns.as_deref().map(as_ipc).transpose()?.unwrap_or_default();
         Ok(sql::ActionCreatePreparedStatementResult {
             prepared_statement_handle: Prepared { sql: action.query, literals: Vec::new() }.handle(),
             dataset_schema,
-            ..Default::default()
+            parameter_schema,
         })
     }
 
@@ -245,9 +254,13 @@ impl FlightSqlService for Flight {
         self.info(&command.clone().into_builder().schema(), command, request)
     }
 
-    async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, _: Request<Ticket>) -> Rows {
+    async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, request: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
-        listing.append(CATALOG, SCHEMA);
+        for schema in
+            self.0.listing(&self.caller(request.metadata())?).await.map_err(status)?.namespaces.keys()
+        {
+            listing.append(CATALOG, schema);
+        }
         Ok(list(listing.build()?))
     }
 
@@ -257,13 +270,13 @@ impl FlightSqlService for Flight {
 
     async fn do_get_tables(&self, command: sql::CommandGetTables, request: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
-        for table in self.0.relations(&self.caller(request.metadata())?).await.map_err(status)? {
+        for table in self.0.listing(&self.caller(request.metadata())?).await.map_err(status)?.relations {
             let fields = table.schema.fields().iter();
             let fields =
                 fields.map(|field| (**field).clone().with_data_type(widely_known(field.data_type())));
             listing.append(
                 CATALOG,
-                SCHEMA,
+                &table.namespace,
                 &table.name,
                 if table.is_view { "VIEW" } else { "TABLE" },
                 &Schema::new(fields.collect::<Vec<_>>()),
@@ -281,6 +294,11 @@ impl FlightSqlService for Flight {
     }
 
     async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
+}
+
+fn as_ipc(schema: &Schema) -> Result<Bytes, Status> {
+    let message = IpcMessage::try_from(SchemaAsIpc::new(schema, &IpcWriteOptions::default()));
+    Ok(message.map_err(status)?.0)
 }
 
 fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Status> {
@@ -301,7 +319,7 @@ async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Option<Vec<
     while let Some(FlightData { data_header, data_body, .. }) = upload.try_next().await? {
         bytes += data_header.len() + data_body.len();
         if bytes > 4 * MAX_SQL_BYTES {
-            return Err(status(Error::user("too_large", "these parameters are too long")));
+            return Err(status(Error::user(Code::TooLarge, "these parameters are too long")));
         }
         match &schema {
             _ if data_header.is_empty() => {}
@@ -368,7 +386,9 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
         }
         kind if kind.is_primitive() || *kind == DataType::Boolean => Some(ballpark_sql::type_name(kind)),
         kind if kind.is_string() || kind.is_null() => None,
-        kind => return Err(Error::user("unsupported", format!("a parameter cannot be of the type {kind}"))),
+        kind => {
+            return Err(Error::user(Code::Unsupported, format!("a parameter cannot be of the type {kind}")));
+        }
     };
     let text = (value.logical_null_count() == 0).then(|| array_value_to_string(value, 0)).transpose()?;
     Ok(text::literal(text.as_deref(), sql_type.as_deref()))
@@ -401,18 +421,18 @@ fn server_facts() -> SqlInfoData {
 
 fn status<E: Into<Error>>(error: E) -> Status {
     let Error { kind, code, message } = error.into();
-    let code = match (kind, code.as_str()) {
-        (_, "unauthenticated") => Code::Unauthenticated,
-        (_, "forbidden") => Code::PermissionDenied,
-        (_, "cancelled") => Code::Cancelled,
+    let code = match (kind, code) {
+        (_, Code::Unauthenticated) => tonic::Code::Unauthenticated,
+        (_, Code::Forbidden) => tonic::Code::PermissionDenied,
+        (_, Code::Cancelled) => tonic::Code::Cancelled,
         // A client may be set to repeat a call that was `Unavailable`.
-        (_, "outcome_unknown" | "catalog_full") => Code::Unknown,
-        (_, "timeout") => Code::DeadlineExceeded,
-        (_, "unknown_table") => Code::NotFound,
-        (_, "overloaded" | "too_large" | "too_many_queries") => Code::ResourceExhausted,
-        (Kind::User, _) => Code::InvalidArgument,
-        (Kind::Transient, _) => Code::Unavailable,
-        (Kind::Bug, _) => Code::Internal,
+        (_, Code::OutcomeUnknown | Code::CatalogFull) => tonic::Code::Unknown,
+        (_, Code::Timeout) => tonic::Code::DeadlineExceeded,
+        (_, Code::UnknownTable) => tonic::Code::NotFound,
+        (_, Code::Overloaded | Code::TooLarge | Code::TooManyQueries) => tonic::Code::ResourceExhausted,
+        (Kind::User, _) => tonic::Code::InvalidArgument,
+        (Kind::Transient, _) => tonic::Code::Unavailable,
+        (Kind::Bug, _) => tonic::Code::Internal,
     };
     Status::new(code, message)
 }

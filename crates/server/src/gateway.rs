@@ -8,12 +8,12 @@ use ballpark_catalog::{QUERY_HISTORY, Setting};
 use ballpark_cluster::{
     Caller, Coordinator, Credential, Directory, LoadRequest, Loaded, QueryRequest, Role, Rows, Update,
 };
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 
 use crate::door::{Door, Visitor};
-use crate::earshot::Earshot;
+use crate::liveness::ClientLiveness;
 use crate::metrics::Metrics;
 use crate::oidc::Oidc;
 use crate::precision::Precision;
@@ -98,6 +98,15 @@ impl Gateway {
         })
     }
 
+    /// For between the pieces of a large answer. What it returns fails once the caller's token has ended, or they are shut out.
+    pub fn welcome_check(&self, caller: Caller) -> impl Fn() -> Result<()> + Send + Sync + use<> {
+        let coordinator = self.coordinator.clone();
+        move || match caller.still_welcome(&coordinator.catalog.known()) {
+            Err(refusal) if !refusal.is_transient() => Err(refusal),
+            _ => Ok(()),
+        }
+    }
+
     fn caller(&self, token: &str) -> Result<Caller> {
         let tokens = self.tokens_in_force()?;
         let users = tokens.users.clone();
@@ -113,18 +122,22 @@ impl Gateway {
         Ok(caller)
     }
 
+    /// Of a table that a request names by one text, such as `private.bids`.
+    pub fn stored_name(&self, text: &str, caller: &Caller) -> String {
+        let known = self.coordinator.catalog.known();
+        caller.sight_of(&known, &known).stored_name_of(text)
+    }
+
     pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {
-        caller.require(Role::Loader, "load")?;
         let (latest, caller) = self.coordinator.present_for(caller).await?;
-        caller.require(Role::Loader, "load")?;
-        ballpark_sql::require_writable(table, &caller.sight_of(&latest, &latest))
+        caller.require_load(table, &caller.with_own_changes(latest)?)
     }
 
     /// What holds for the caller until a connection or a request says otherwise.
     pub fn precision(&self, caller: &Caller) -> Precision {
         let (access, usual) = (&self.coordinator.catalog.known().access, Precision::default());
         let confidence = caller.setting(access, Setting::Confidence).unwrap_or(usual.confidence);
-        Precision { until: caller.setting(access, Setting::Until), confidence, ..usual }
+        Precision { until: caller.setting(access, Setting::Until).map(Into::into), confidence, ..usual }
     }
 
     /// Call this before planning, so that whoever reads the history finds the latest of it. Says whether they will.
@@ -153,16 +166,16 @@ impl Gateway {
         &self,
         mut request: QueryRequest,
         caller: &Caller,
-        earshot: Earshot,
+        liveness: ClientLiveness,
     ) -> Result<BoxStream<'static, Update>> {
         let mut audit =
             self.audit(caller, if request.resume.is_some() { "resume" } else { "query" }, &request.sql);
-        audit.entry.client = earshot.address();
+        audit.entry.client = liveness.address();
         audit.unfinished = Some(request.cancellation.get_or_insert_default().clone());
         let starting = async {
             check_length(&request.sql)?;
             let is_whole = request.resume.is_some() || self.gather_history_for(&request.sql, caller).await;
-            Ok((self.coordinator.query(request, caller, move || earshot.has_client()).await?, is_whole))
+            Ok((self.coordinator.query(request, caller, move || liveness.has_client()).await?, is_whole))
         };
         let (updates, is_whole) = starting.await.inspect_err(|error| {
             self.metrics.refused(error);
@@ -185,7 +198,7 @@ impl Gateway {
         let loading = async {
             self.require_loader(caller, &table).await?;
             let request = LoadRequest { writer: Some(caller.clone()), ..request };
-            self.coordinator.load_telling(request, rows, &cancellation).await
+            self.coordinator.load_for_writer(request, rows, &cancellation).await
         };
         let advice = "send the load to another under the same id, and it will count once";
         let (outcome, caller) =
@@ -213,7 +226,7 @@ pub fn check_sql(sql: &str) -> Result<()> {
 
 pub fn check_length(sql: &str) -> Result<()> {
     if sql.len() > MAX_SQL_BYTES {
-        return Err(Error::user("too_large", format!("SQL is limited to {MAX_SQL_BYTES} bytes")));
+        return Err(Error::user(Code::TooLarge, format!("SQL is limited to {MAX_SQL_BYTES} bytes")));
     }
     Ok(())
 }

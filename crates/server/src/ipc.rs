@@ -10,7 +10,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{Message, root_as_message_with_opts};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use flatbuffers::VerifierOptions;
 
 /// The parts of a message may point at one another. So all its columns could share one long name, and each get a copy.
@@ -67,7 +67,7 @@ fn decode<T>(work: impl FnOnce() -> Result<T, ArrowError>) -> Result<T> {
 /// A compressed buffer could claim any size, and a thousand buffers could each be a copy of the whole body.
 fn require_bounded(batch: Option<arrow::ipc::RecordBatch>, body: &Buffer) -> Result<()> {
     if batch.and_then(|batch| batch.compression()).is_some() {
-        return Err(Error::user("unsupported", "send the Arrow stream without compression"));
+        return Err(Error::user(Code::Unsupported, "send the Arrow stream without compression"));
     }
     let buffers = batch.and_then(|batch| batch.buffers()).into_iter().flatten();
     if buffers.map(|buffer| u128::from(buffer.length() as u64)).sum::<u128>() > body.len() as u128 {
@@ -77,5 +77,5 @@ fn require_bounded(batch: Option<arrow::ipc::RecordBatch>, body: &Buffer) -> Res
 }
 
 pub fn malformed(why: impl std::fmt::Display) -> Error {
-    Error::user("malformed", format!("the body is not an Arrow IPC stream: {why}"))
+    Error::user(Code::Malformed, format!("the body is not an Arrow IPC stream: {why}"))
 }

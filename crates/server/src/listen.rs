@@ -4,37 +4,34 @@
 //! Anyone can connect, so there are bounds on the number of connections (see `door`), on the time to say
 //! something, and on the time for which a client may vanish, or stop reading, before its query is dropped.
 
-use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
 use ballpark_cluster::Coordinator;
-use ballpark_error::{Error, Result};
+use ballpark_error::Result;
 use futures::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use crate::door::{Door, Visitor};
-use crate::earshot::{Earshot, HEARTBEAT};
 use crate::gateway::Gateway;
 use crate::http;
+use crate::liveness::{ClientLiveness, HEARTBEAT};
 use crate::oidc::{Oidc, OidcOptions};
 use crate::postgres::Postgres;
+use crate::tls::Tls;
 use crate::tokens::Tokens;
 use crate::uptake::InPieces;
 use crate::weight::{Frames, Streams, Weighed, weigh_headers};
@@ -48,34 +45,11 @@ const LINGER: Duration = Duration::from_secs(2);
 /// The most that a stranger can make us hold, as the head of a request.
 const BUFFER_BYTES: usize = 128 << 10;
 
-/// The certificate that clients are shown. With one, no client is served in the clear.
-#[derive(Clone)]
-pub struct Tls(TlsAcceptor);
-
-impl Tls {
-    pub fn load(certificates: &Path, key: &Path) -> Result<Self> {
-        let unusable = |path: &Path, why: &dyn std::error::Error| {
-            Error::user("bad_certificate", format!("cannot use {} for TLS: {why}", path.display()))
-        };
-        let chain = CertificateDer::pem_file_iter(certificates).and_then(Iterator::collect);
-        let chain = chain.map_err(|error| unusable(certificates, &error))?;
-        let private = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
-        #[expect(deprecated, reason = "ring builds without CMake; it lacks only post-quantum key exchange")]
-        let mut config =
-            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-                .with_safe_default_protocol_versions()
-                .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private))
-                .map_err(|error| unusable(certificates, &error))?;
-        config.alpn_protocols = ["h2", "http/1.1", "postgresql"].map(Vec::from).into();
-        Ok(Self(Arc::new(config).into()))
-    }
-}
-
 struct Server {
     gateway: Arc<Gateway>,
     routes: Router,
     postgres: Postgres,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Tls>,
 }
 
 /// Serves clients until `shutdown`, and then until every query and load under way has ended, however long that is.
@@ -94,7 +68,7 @@ pub async fn serve(
         routes: http::routes(&gateway),
         postgres: Postgres::new(gateway.clone()),
         gateway,
-        tls: tls.map(|tls| tls.0),
+        tls,
     });
     let (mut connections, mut closed) = (JoinSet::new(), pin!(door.closed()));
     let mut sharing = pin!(server.gateway.share_revocations());
@@ -139,21 +113,22 @@ impl Server {
             retry_each_second(&socket);
         }
 
-        let earshot = Earshot(options.try_clone()?.into());
+        let liveness = ClientLiveness(options.try_clone()?.into());
         let mut first = [0xff];
         timeout(GREETING, socket.peek(&mut first)).await??;
+        let tls = self.tls.as_ref().map(Tls::acceptor);
         if first == [0] {
-            return self.postgres.serve(socket, self.tls.clone(), visitor, earshot).await;
+            return self.postgres.serve(socket, tls, visitor, liveness).await;
         }
-        let known = (Extension(visitor.clone()), Extension(earshot.clone()));
+        let known = (Extension(visitor.clone()), Extension(liveness.clone()));
         let routes = Router::new().fallback_service(known.layer(self.routes.clone()));
         let socket = Weighed(socket, visitor.clone());
-        match &self.tls {
+        match tls {
             Some(tls) => serve_http(timeout(GREETING, tls.accept(socket)).await??, routes, visitor).await?,
             None => serve_http(socket, routes, visitor).await?,
         }
         let (mut unread, mut nowhere) =
-            (TcpStream::from_std(earshot.0.try_clone()?.into())?, tokio::io::sink());
+            (TcpStream::from_std(liveness.0.try_clone()?.into())?, tokio::io::sink());
         timeout(LINGER, tokio::io::copy(&mut unread, &mut nowhere)).await?.map(drop)
     }
 }

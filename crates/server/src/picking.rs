@@ -14,6 +14,8 @@ use crate::named;
 
 #[derive(Clone, Debug, Default)]
 pub struct Picking {
+    /// The reader may see only so many of the wrapper's rows.
+    first_rows: usize,
     /// With more rows than this, estimates decide which are seen.
     by_estimates_beyond: Option<usize>,
     /// The same, if several rows have the same keys, as where the subquery does not select all that it groups by.
@@ -29,7 +31,7 @@ pub struct Picking {
 struct Trace {
     picking: Picking,
     estimates: HashSet<String>,
-    /// For each of the subquery's other columns, the names that it has had.
+    /// For each of the subquery's other columns, the names that it goes by.
     keys: Vec<HashSet<String>>,
     order: Order,
 }
@@ -48,7 +50,8 @@ impl Picking {
     /// `None` if estimates pick no rows.
     pub fn in_view(&self, have_same_keys: bool) -> Option<InView> {
         let among_ties = self.among_ties_beyond.filter(|_| have_same_keys);
-        self.by_estimates_beyond.into_iter().chain(among_ties).min().map(InView::AllOrPicked)
+        let most = self.by_estimates_beyond.into_iter().chain(among_ties).min()?;
+        Some(InView::FirstOrPicked { first: self.first_rows, most })
     }
 
     /// Whether, of so many rows, it leaves some out whatever their estimates. The largest may be among those.
@@ -56,15 +59,15 @@ impl Picking {
         self.by_keys_beyond.is_some_and(|most| rows > most)
     }
 
-    /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound. The client takes up to `cap` rows.
+    /// Each of the subquery's `columns` comes with whether it is a key: neither an estimate nor a bound.
     pub fn of(
         plan: &LogicalPlan,
         columns: impl Iterator<Item = (String, bool)>,
-        cap: Option<usize>,
+        first_rows: usize,
     ) -> Result<Self> {
         let (keys, estimates): (Vec<_>, Vec<_>) = columns.partition(|&(_, is_key)| is_key);
         let mut trace = Trace {
-            picking: Self::default(),
+            picking: Self { first_rows, ..Self::default() },
             estimates: estimates.into_iter().map(|(name, _)| name).collect(),
             keys: keys.into_iter().map(|(name, _)| [name].into()).collect(),
             order: Order::OfSubquery,
@@ -75,8 +78,9 @@ impl Picking {
             Ok(TreeNodeRecursion::Continue)
         })?;
         steps.iter().rev().try_for_each(|step| trace.follow(step))?;
-        if let Some(rows) = cap.filter(|_| matches!(trace.order, Order::ByEstimates | Order::BySomeKeys)) {
-            trace.picks_beyond(rows);
+        // The subquery itself allows for the first rows of its own order.
+        if trace.order != Order::OfSubquery {
+            trace.shows_first(first_rows);
         }
         Ok(trace.picking)
     }
@@ -148,13 +152,18 @@ impl Trace {
 
     /// These are the step's columns from the `first` on.
     fn name(&mut self, exprs: &[Expr], first: usize, step: &LogicalPlan) {
+        let before = self.keys.clone();
         for (expr, field) in exprs.iter().zip(&step.schema().fields()[first..]) {
-            if self.is_estimated(expr) {
+            let (is_estimated, expr) = (self.is_estimated(expr), expr.clone().unalias());
+            if is_estimated {
                 self.estimates.insert(field.name().clone());
-            } else if let Expr::Column(column) = expr.clone().unalias() {
-                for names in self.keys.iter_mut().filter(|names| names.contains(&column.name)) {
-                    names.insert(field.name().clone());
-                }
+            }
+            // A name that is given to something else, as in `date_trunc('month', day) AS day`, is the key's no more.
+            for (names, before) in self.keys.iter_mut().zip(&before) {
+                match !is_estimated && expr.try_as_col().is_some_and(|it| before.contains(&it.name)) {
+                    true => names.insert(field.name().clone()),
+                    false => names.remove(field.name()),
+                };
             }
         }
     }
@@ -178,6 +187,10 @@ impl Trace {
         if matches!(self.order, Order::BySomeKeys | Order::ByAllKeys) {
             self.picks_by_keys_beyond(rows);
         }
+        self.shows_first(rows);
+    }
+
+    fn shows_first(&mut self, rows: usize) {
         match self.order {
             Order::ByAllKeys => lower(&mut self.picking.among_ties_beyond, rows),
             _ => self.picks_beyond(rows),
@@ -194,9 +207,15 @@ fn lower(most: &mut Option<usize>, rows: usize) {
     *most = Some(rows.min(most.unwrap_or(rows)));
 }
 
-/// Whether any two of these rows are alike in all the columns that are not `estimated`.
-pub fn have_same_keys(rows: &RecordBatch, estimated: &[bool]) -> Result<bool> {
-    let keys = rows.columns().iter().zip(estimated).filter(|(_, is_estimated)| !**is_estimated);
+/// For each column. A provisional one depends on the sample as an estimate does, so it picks rows as one.
+pub fn are_keys(estimated: &[bool], provisional: &[bool]) -> Vec<bool> {
+    let is_key = |(at, is_estimated): (usize, &bool)| !is_estimated && provisional.get(at) != Some(&true);
+    estimated.iter().enumerate().map(is_key).collect()
+}
+
+/// Whether any two of these rows are alike in all the columns that [`are_keys`].
+pub fn have_same_keys(rows: &RecordBatch, are_keys: &[bool]) -> Result<bool> {
+    let keys = rows.columns().iter().zip(are_keys).filter(|(_, is_key)| **is_key);
     let mut hashes = vec![0; rows.num_rows()];
     create_hashes(keys.map(|(key, _)| key), &RandomState::default(), &mut hashes)?;
     Ok(HashSet::<u64>::from_iter(hashes).len() < rows.num_rows())

@@ -3,16 +3,14 @@
 //! The same settings come as PostgreSQL's `SET` and start-up options, and as Flight SQL's headers.
 
 use ballpark_cluster::QueryRequest;
-use ballpark_error::{Error, Result};
-use ballpark_finalize::{InView, Largest};
-
-use crate::text::parse_share;
+use ballpark_error::{Code, Error, Result};
+use ballpark_finalize::{Largest, Until, parse_share};
 
 pub const SETTINGS: [&str; 4] = ["until", "largest", "confidence", "bounds"];
 
 #[derive(Clone, Copy)]
 pub struct Precision {
-    pub until: Option<f64>,
+    pub until: Option<Until>,
     pub largest: Largest,
     pub confidence: f64,
     /// Some tools fail on a column that they did not ask for.
@@ -30,20 +28,20 @@ impl Default for Precision {
 
 impl Precision {
     /// A cursor, a pager or a grid may show only the first rows, and those are the luckiest.
-    pub fn in_view(self) -> InView {
+    pub fn first_rows(self) -> usize {
         const FIRST_ROWS: usize = 10;
-        InView::First(self.cap.map_or(FIRST_ROWS, |rows| rows.min(FIRST_ROWS)))
+        self.cap.map_or(FIRST_ROWS, |rows| rows.min(FIRST_ROWS))
     }
 
     pub fn with(mut self, name: &str, value: &str) -> Result<Self> {
         match (name, value.to_lowercase().as_str()) {
             ("until", "off" | "exact") => self.until = None,
-            ("until", share) => self.until = Some(parse_share(share)?),
+            ("until", rules) => self.until = Some(rules.parse()?),
             ("largest", count) => self.largest = count.parse()?,
             ("confidence", share) => self.confidence = parse_share(share)?,
             ("bounds", "on" | "true") => self.bounds = true,
             ("bounds", "off" | "false") => self.bounds = false,
-            ("bounds", _) => return Err(Error::user("bad_request", "ballpark.bounds is on or off")),
+            ("bounds", _) => return Err(Error::user(Code::BadRequest, "ballpark.bounds is on or off")),
             _ => return Err(unknown_setting(&format!("ballpark.{name}"))),
         }
         Ok(self)
@@ -62,5 +60,5 @@ impl Precision {
 
 pub fn unknown_setting(name: &str) -> Error {
     let known = SETTINGS.map(|known| format!("ballpark.{known}")).join(", ");
-    Error::user("bad_request", format!("there is no setting {name}; there are {known}"))
+    Error::user(Code::BadRequest, format!("there is no setting {name}; there are {known}"))
 }

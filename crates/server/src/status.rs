@@ -2,11 +2,13 @@
 //! a node, and without the catalog it says so and describes the last snapshot that it knew.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use arrow::temporal_conversions::date32_to_datetime;
-use ballpark_catalog::{Snapshot, Table};
-use ballpark_cluster::{Caller, Coordinator, Health, RunningQuery, UpkeepStatus};
+use ballpark_catalog::{Event, LogSize, Snapshot, Table, Timeline, count_zones};
+use ballpark_cluster::{
+    Caller, Coordinator, Health, LayoutStatus, RunningQuery, UpkeepStatus, Usage, layouts,
+};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -17,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Status {
     pub snapshot: u64,
     pub catalog_answers: bool,
+    #[serde(default)]
+    pub catalog_size: Option<LogSize>,
     pub partitions: u32,
     /// The segments from before that number grew, which compaction has yet to split.
     pub segments_to_split: usize,
@@ -25,6 +29,11 @@ pub struct Status {
     pub coordinators: Vec<NodeStatus>,
     pub workers: Vec<NodeStatus>,
     pub tables: Vec<TableStatus>,
+    #[serde(default)]
+    pub layouts: Vec<LayoutStatus>,
+    /// Of one copy of the files that only the earlier versions of tables have.
+    #[serde(default)]
+    pub earlier_versions_bytes: u64,
     /// What the leader of upkeep has seen on the disks. `None` while no leader answers.
     pub upkeep: Option<UpkeepStatus>,
     /// Those that the caller may see, on every coordinator.
@@ -35,6 +44,8 @@ pub struct Status {
 pub struct NodeStatus {
     pub name: String,
     pub host: String,
+    #[serde(default)]
+    pub zone: Option<String>,
     pub address: String,
     pub up: bool,
     /// Why its disk is of no use, though the node answers.
@@ -42,28 +53,66 @@ pub struct NodeStatus {
     pub retiring: bool,
     pub segments: usize,
     pub bytes: u64,
+    /// `None` if it did not tell in time.
+    #[serde(default)]
+    pub usage: Option<Usage>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TableStatus {
     pub name: String,
     pub columns: Vec<ColumnStatus>,
+    #[serde(default)]
+    pub primary_key: Vec<String>,
     pub shard_key: Option<String>,
     pub time_column: Option<String>,
     pub rows: u64,
     /// Of one copy.
     pub bytes: u64,
     pub segments: usize,
-    /// Segments that repair has yet to bring up to the wanted copies.
+    #[serde(default)]
+    pub mask_files: usize,
+    /// Segments and mask files that repair has yet to bring up to the wanted copies.
     pub short_of_copies: usize,
     /// Those among them with no copy that answers.
     pub unreachable: usize,
+    /// Those whose copies that answer are all in one zone, though the cluster has several.
+    #[serde(default)]
+    pub in_one_zone: usize,
     /// Present while its retention holds rows back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub jump: Option<Jump>,
+    /// Absent for the kinds of table that keep no earlier versions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub versions: Option<Versions>,
 }
 
-/// A jump of a table's newest day, which no admin has confirmed.
+/// How far back a table can be read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Versions {
+    pub oldest: Reach,
+    /// The oldest after which none is missing.
+    pub all_from: Reach,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reach {
+    pub version: u64,
+    pub seconds_ago: u64,
+}
+
+impl Versions {
+    fn of(timeline: &Timeline) -> Self {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let reach = |made: &Event| Reach {
+            version: made.version,
+            seconds_ago: now.saturating_sub(made.stamp.time).as_secs(),
+        };
+        Self { oldest: reach(timeline.oldest()), all_from: reach(timeline.oldest_of_all()) }
+    }
+}
+
+/// A retention is held at the day before a long gap, which no admin has confirmed. `to` is its table's newest day.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Jump {
     pub from: String,
@@ -91,8 +140,11 @@ pub struct ColumnStatus {
 
 impl Status {
     pub(crate) async fn gather(coordinator: &Coordinator, caller: &Caller) -> Self {
-        let (answers, latest, upkeep, queries) = tokio::join!(
-            roll_call(coordinator),
+        let known = coordinator.catalog.known();
+        let (answers, catalog_size, layouts, latest, upkeep, queries) = tokio::join!(
+            roll_call(coordinator, &known),
+            coordinator.catalog.size(PATIENCE),
+            async { layouts(&coordinator.peers, &caller.sight_of(&known, &known)).await },
             timeout(PATIENCE, coordinator.catalog.latest()),
             timeout(PATIENCE, coordinator.upkeep_status()),
             coordinator.running(caller)
@@ -105,8 +157,10 @@ impl Status {
             NodeStatus {
                 name: name.clone(),
                 address: address.clone(),
-                up: answer.is_none_or(Option::is_some),
-                disk_fault: answer.and_then(|it| Some(it.as_ref()?.disk_fault.as_ref()?.message.clone())),
+                up: answer.is_none_or(|it| it.health.is_some()),
+                disk_fault: answer
+                    .and_then(|it| Some(it.health.as_ref()?.disk_fault.as_ref()?.message.clone())),
+                usage: answer.and_then(|it| it.usage),
                 ..NodeStatus::default()
             }
         };
@@ -120,19 +174,22 @@ impl Status {
         }
         let workers = snapshot.workers.values().map(|worker| {
             let (segments, bytes) = held.get(worker.name.as_str()).copied().unwrap_or_default();
-            let (host, retiring) = (worker.host.clone(), worker.retiring);
-            NodeStatus { host, retiring, segments, bytes, ..node(&worker.name, &worker.address) }
+            let (host, zone, retiring) = (worker.host.clone(), worker.zone.clone(), worker.retiring);
+            NodeStatus { host, zone, retiring, segments, bytes, ..node(&worker.name, &worker.address) }
         });
         let workers: Vec<_> = workers.collect();
         let copies = wanted_copies(&snapshot);
         let gives_copies = |worker: &&NodeStatus| {
             let answer = answers.get(&(worker.name.clone(), worker.address.clone()));
-            answer.is_none_or(|it| it.as_ref().is_some_and(Health::gives_copies))
+            answer.is_none_or(|it| it.health.as_ref().is_some_and(Health::gives_copies))
         };
         let up = workers.iter().filter(gives_copies).map(|worker| worker.name.as_str()).collect();
         Self {
+            earlier_versions_bytes: snapshot.past.files().values().map(|(file, _)| file.info.bytes).sum(),
             snapshot: snapshot.version,
             catalog_answers: latest.is_some(),
+            catalog_size,
+            layouts,
             partitions: snapshot.partitions,
             segments_to_split: snapshot
                 .stored_tables()
@@ -152,14 +209,22 @@ impl Status {
     }
 }
 
+struct Answer {
+    health: Option<Health>,
+    usage: Option<Usage>,
+}
+
 /// The answer of each node, by its name and address. Nodes send no heartbeats, so the only way to know is to ask.
-async fn roll_call(coordinator: &Coordinator) -> HashMap<(String, String), Option<Health>> {
-    let snapshot = coordinator.catalog.known();
+async fn roll_call(coordinator: &Coordinator, snapshot: &Snapshot) -> HashMap<(String, String), Answer> {
     let workers = snapshot.workers.values().map(|worker| (&worker.name, &worker.address));
     let asked = workers.chain(snapshot.coordinators.iter()).map(|(name, at)| (name.clone(), at.clone()));
     let ask = |(name, address): (String, String)| async move {
-        let answer = timeout(PATIENCE, coordinator.health_of(&name, &address)).await;
-        ((name, address), answer.ok().and_then(Result::ok))
+        let peers = &coordinator.peers;
+        let usage =
+            async { if peers.is_silent(&address) { None } else { Usage::of(peers, &address).await.ok() } };
+        let (health, usage) =
+            tokio::join!(timeout(PATIENCE, coordinator.health_of(&name, &address)), timeout(PATIENCE, usage));
+        ((name, address), Answer { health: health.ok().and_then(Result::ok), usage: usage.ok().flatten() })
     };
     join_all(Vec::from_iter(asked.map(ask))).await.into_iter().collect()
 }
@@ -179,19 +244,28 @@ impl TableStatus {
         let mut status = Self {
             name: table.name.clone(),
             columns: columns.collect(),
+            primary_key: ballpark_storage::key_names(&table.schema),
             shard_key: table.shard_key.map(name_of),
             time_column: table.time_column.map(name_of),
             rows: table.rows(),
             bytes: table.bytes(),
             segments: table.segments.len(),
+            mask_files: table.segments.mask_files().count(),
             short_of_copies: 0,
             unreachable: 0,
+            in_one_zone: 0,
             jump: Jump::of(table, snapshot),
+            versions: snapshot.past.of(table.id).map(Versions::of),
         };
-        for stored in table.segments.iter() {
-            let copies = stored.holders.iter().filter(|holder| up.contains(holder.as_str())).count();
-            status.short_of_copies += usize::from(copies < wanted);
-            status.unreachable += usize::from(copies == 0);
+        let has_zones =
+            count_zones(snapshot.workers.values().filter(|it| it.zone.is_some() && !it.retiring)) > 1;
+        for alike in table.segments.by_holders() {
+            let holders = || alike[0].holders.iter().filter(|holder| up.contains(holder.as_str()));
+            let zones = || count_zones(holders().filter_map(|name| snapshot.workers.get(name)));
+            let count_if = |condition: bool| usize::from(condition) * alike.len();
+            status.short_of_copies += count_if(holders().count() < wanted);
+            status.unreachable += count_if(holders().count() == 0);
+            status.in_one_zone += count_if(has_zones && wanted > 1 && zones() == 1);
         }
         status
     }

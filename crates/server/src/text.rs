@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
@@ -25,7 +25,10 @@ pub fn statements(script: &str) -> Vec<&str> {
 
 /// Such a statement has an effect and no rows.
 pub fn changes_tables(sql: &str) -> bool {
-    const VERBS: [&str; 8] = ["CREATE", "DROP", "ALTER", "INSERT", "UPDATE", "DELETE", "GRANT", "REVOKE"];
+    const VERBS: [&str; 12] = [
+        "CREATE", "DROP", "ALTER", "INSERT", "UPDATE", "DELETE", "MERGE", "TRUNCATE", "GRANT", "REVOKE",
+        "RESTORE", "UNDROP",
+    ];
     VERBS.contains(&verb(sql).as_str())
 }
 
@@ -137,8 +140,8 @@ pub fn bind(sql: &str, values: &[String]) -> Result<String> {
     let (mut bound, mut copied) = (String::new(), 0);
     for (number, place) in parameters(sql) {
         let value = number.checked_sub(1).and_then(|at| values.get(at));
-        let value =
-            value.ok_or_else(|| Error::user("bad_request", format!("no value was given for ${number}")))?;
+        let value = value
+            .ok_or_else(|| Error::user(Code::BadRequest, format!("no value was given for ${number}")))?;
         let value = digits_of(value).filter(|_| sort_keys.contains(&place.start)).unwrap_or(value);
         let before = &sql[copied..place.start];
         // The grammar takes nothing but a text after ESCAPE.
@@ -208,14 +211,18 @@ pub fn literal(value: Option<&str>, sql_type: Option<&str>) -> String {
 /// A decimal number as a literal that keeps all its digits. One with an exponent is a DOUBLE only if no DECIMAL holds it.
 pub fn decimal(number: &str) -> String {
     let number = number.trim();
-    let plain = match number.split_once(['e', 'E']) {
-        Some((digits, power)) => power.parse().ok().and_then(|power| shifted(digits, power)),
-        None => Some(number.into()),
-    };
-    let Some(plain) = plain else { return literal(Some(number), Some("DOUBLE")) };
+    let Some(plain) = without_exponent(number) else { return literal(Some(number), Some("DOUBLE")) };
     let (whole, fraction) = plain.split_once('.').unwrap_or((&plain, ""));
     let digits = whole.trim_start_matches(['+', '-', '0']).len().max(1) + fraction.len();
     literal(Some(&plain), Some(&format!("DECIMAL({}, {})", digits.min(MOST_DIGITS), fraction.len())))
+}
+
+/// `None` if no DECIMAL holds it.
+pub fn without_exponent(number: &str) -> Option<String> {
+    match number.split_once(['e', 'E']) {
+        Some((digits, power)) => shifted(digits, power.parse().ok()?),
+        None => Some(number.into()),
+    }
 }
 
 /// Some digits times a power of ten, written out.
@@ -246,16 +253,6 @@ fn parameters(sql: &str) -> Vec<(usize, Range<usize>)> {
 fn number_of(parameter: &Token) -> Option<usize> {
     let Token::Placeholder(name) = parameter else { return None };
     Some(name.strip_prefix('$')?.parse::<u16>().ok()?.into())
-}
-
-/// A share, written as `1%` or as `0.01`.
-pub fn parse_share(text: &str) -> Result<f64> {
-    let share = match text.trim().strip_suffix('%') {
-        Some(percent) => percent.trim().parse().map(|percent: f64| percent / 100.0),
-        None => text.trim().parse(),
-    };
-    let share = share.ok().filter(|share| *share > 0.0 && *share <= 1.0);
-    share.ok_or_else(|| Error::user("bad_request", format!("'{text}' is not a share like 1% or 0.01")))
 }
 
 /// Which token closes the parenthesis at `open`, if there is one.

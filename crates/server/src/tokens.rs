@@ -13,14 +13,17 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Access, People, Setting, Viewer};
 use ballpark_cluster::{Caller, Role, TokenUsers};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
 const ROLES: [(&str, Role); 3] = [("reader", Role::Reader), ("loader", Role::Loader), ("admin", Role::Admin)];
+/// A copy over the file empties it before the lines come. For so long, an empty file is taken to be in that state.
+const COPY_TAKES: Duration = Duration::from_secs(2);
 
 pub struct Tokens {
     path: PathBuf,
@@ -29,6 +32,7 @@ pub struct Tokens {
 
 struct Known {
     edition: Edition,
+    found_empty: Option<Instant>,
     /// By their tokens' hashes.
     lines: HashMap<String, Caller>,
     /// What is left of those under these revocations.
@@ -57,7 +61,8 @@ impl InForce {
     }
 
     pub fn authenticate(&self, secret: &str, access: &Access) -> Result<Caller> {
-        let unknown = || Error::user("unauthenticated", "the token is missing, wrong, expired or revoked");
+        let unknown =
+            || Error::user(Code::Unauthenticated, "the token is missing, wrong, expired or revoked");
         let (line, caller) = self.callers.get(&hash(secret)).ok_or_else(unknown)?;
         // The other file may have put them in another group with limits, of which this one knows nothing.
         let is_lifted = |limit| {
@@ -100,7 +105,7 @@ impl Tokens {
         let is_word =
             |word: &str| !(word.is_empty() || word.starts_with('#') || word.contains(char::is_whitespace));
         if !is_word(name) || !groups.iter().all(|group| is_word(group)) {
-            return Err(Error::user("bad_request", "the name of a token, or of a group, is one word"));
+            return Err(Error::user(Code::BadRequest, "the name of a token, or of a group, is one word"));
         }
         let secret = format!("bp_{:032x}", rand::random::<u128>());
         let (role, _) = ROLES.iter().find(|(_, listed)| *listed == role).expect("every role has a name");
@@ -144,11 +149,19 @@ impl Tokens {
     }
 
     fn refresh(&self, known: &mut Known) -> Result<()> {
-        if edition(&self.path).ok() != Some(known.edition) {
+        let now = edition(&self.path).ok();
+        let is_empty = matches!(now, Some((_, 0, ..)));
+        if is_empty && known.found_empty.get_or_insert_with(Instant::now).elapsed() < COPY_TAKES {
+            return Ok(());
+        }
+        if now != Some(known.edition) {
             // A file that cannot be read lets nobody in: the edit that broke it may have been a revocation.
             *known = read(&self.path).map_err(|error| {
                 tracing::error!(%error, "no token is accepted until the tokens file is mended");
-                Error::transient("unavailable", "this coordinator cannot read its tokens file; see its log")
+                Error::transient(
+                    Code::Unavailable,
+                    "this coordinator cannot read its tokens file; see its log",
+                )
             })?;
         }
         Ok(())
@@ -157,7 +170,9 @@ impl Tokens {
 
 pub fn parse_role(word: &str) -> Result<Role> {
     let role = ROLES.iter().find(|(name, _)| *name == word).map(|(_, role)| *role);
-    role.ok_or_else(|| Error::user("bad_request", format!("a role is reader, loader or admin, not '{word}'")))
+    role.ok_or_else(|| {
+        Error::user(Code::BadRequest, format!("a role is reader, loader or admin, not '{word}'"))
+    })
 }
 
 fn hash(secret: &str) -> String {
@@ -183,7 +198,7 @@ fn read(path: &Path) -> Result<Known> {
                 callers.insert(hash.to_owned(), Caller { groups, ..Caller::new(name, role) });
             }
             _ => {
-                return Err(Error::user("bad_request", "expected NAME ROLE HASH, and then any groups")
+                return Err(Error::user(Code::BadRequest, "expected NAME ROLE HASH, and then any groups")
                     .during(place()));
             }
         }
@@ -192,7 +207,7 @@ fn read(path: &Path) -> Result<Known> {
     for caller in callers.values_mut() {
         caller.needs_prefix = groups.contains(&caller.name) && !caller.name.contains('@');
     }
-    Ok(Known { edition, lines: callers, in_force: None })
+    Ok(Known { edition, found_empty: None, lines: callers, in_force: None })
 }
 
 #[cfg(test)]
@@ -217,7 +232,7 @@ mod tests {
         assert!(!text.contains(&first));
         assert!(holder(&tokens, &hash(&first)).is_err());
         fs::write(&path, format!("# {text}")).unwrap();
-        assert_eq!(holder(&tokens, &first).unwrap_err().code, "unauthenticated");
+        assert_eq!(holder(&tokens, &first).unwrap_err().code.as_str(), "unauthenticated");
         assert!(holder(&tokens, &second).is_ok());
 
         fs::write(&path, "nonsense").unwrap();

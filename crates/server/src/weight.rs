@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::door::Visitor;
-use crate::earshot::Earshot;
+use crate::liveness::ClientLiveness;
 use crate::uptake::while_taken;
 
 /// Fifteen bytes can open an HTTP/2 stream, which takes about this many until its reply has been read.
@@ -145,10 +145,14 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Stream
 }
 
 /// For a reader that must be given the bare socket, as pgwire's TLS must. The kernel says how much has come.
-pub async fn weighing<T>(reading: impl Future<Output = T>, earshot: &Earshot, visitor: &Visitor) -> T {
+pub async fn weighing<T>(
+    reading: impl Future<Output = T>,
+    liveness: &ClientLiveness,
+    visitor: &Visitor,
+) -> T {
     let (mut reading, mut counted) = (pin!(reading), 0);
     poll_fn(|context| {
-        let (outcome, received) = (reading.as_mut().poll(context), earshot.bytes_received());
+        let (outcome, received) = (reading.as_mut().poll(context), liveness.bytes_received());
         visitor.weigh(received.saturating_sub(std::mem::replace(&mut counted, received)) as usize);
         outcome
     })

@@ -13,16 +13,16 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOpti
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
 use ballpark_cluster::{Caller, Cancellation, QueryRequest, State, Unread, Update, checked, checked_pieces};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_finalize::{InView, Largest};
 use ballpark_plan::{ExactPlan, Statement};
 use ballpark_sql::ParameterType;
 use futures::{Stream, StreamExt};
 
 use crate::audit::Audit;
-use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
-use crate::picking::{Picking, have_same_keys};
+use crate::liveness::ClientLiveness;
+use crate::picking::{Picking, are_keys, have_same_keys};
 use crate::precision::Precision;
 use crate::text::{self, changes_tables};
 use crate::wrapper::{self, Wrapper};
@@ -94,10 +94,10 @@ impl Gateway {
         sql: &str,
         cancellation: &Cancellation,
         caller: &Caller,
-        earshot: Earshot,
+        liveness: ClientLiveness,
     ) -> Result<Whole> {
         let request = QueryRequest { cancellation: Some(cancellation.clone()), ..QueryRequest::new(sql) };
-        Ok(of_a_change(&last_of(self.query(request, caller, earshot).await?).await?))
+        Ok(of_a_change(&last_of(self.query(request, caller, liveness).await?).await?))
     }
 
     pub async fn whole(
@@ -105,13 +105,14 @@ impl Gateway {
         sql: &str,
         precision: Precision,
         caller: &Caller,
-        earshot: Earshot,
+        liveness: ClientLiveness,
     ) -> Result<Whole> {
         let refused = |error: &Error| self.audit(caller, "query", sql).refused(error);
         check_length(sql).inspect_err(refused)?;
         let Some((wrapper, _, picking)) = self.wrapper(sql, precision, caller).await.inspect_err(refused)?
         else {
-            let last = last_of(self.query(request_for(sql, precision, None), caller, earshot).await?).await?;
+            let last =
+                last_of(self.query(request_for(sql, precision, None), caller, liveness).await?).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             if changes_tables(sql) {
                 return Ok(of_a_change(&last));
@@ -120,10 +121,10 @@ impl Gateway {
             return Ok(Whole { rows, notice: notice(&last, precision), changed: None, unread: last.unread });
         };
         let mut audit = self.audit(caller, "query", sql);
-        audit.entry.client = earshot.address();
-        let whole = self.wrapped((sql, wrapper, picking), precision, caller, earshot, &mut audit).await;
+        audit.entry.client = liveness.address();
+        let whole = self.wrapped((sql, wrapper, picking), precision, caller, liveness, &mut audit).await;
         whole.inspect_err(|error| {
-            if error.code != "cancelled" {
+            if error.code != Code::Cancelled {
                 audit.refused(error)
             }
         })
@@ -135,7 +136,7 @@ impl Gateway {
         (sql, wrapper, picking): (&str, Wrapper, Picking),
         precision: Precision,
         caller: &Caller,
-        earshot: Earshot,
+        liveness: ClientLiveness,
         audit: &mut Audit,
     ) -> Result<Whole> {
         let largest = if picking.is_by_keys(1) { Largest::ALL } else { precision.largest };
@@ -144,7 +145,7 @@ impl Gateway {
         let (wrapper, is_history_whole) = (Arc::new(wrapper), self.gather_history_for(sql, caller).await);
         let mut in_view = picking.in_view(false);
         let (mut last, plan, rows) = loop {
-            let (request, listener) = (request_for(&wrapper.subquery, asked, in_view), earshot.clone());
+            let (request, listener) = (request_for(&wrapper.subquery, asked, in_view), liveness.clone());
             let updates = self.coordinator.query(request, caller, move || listener.has_client()).await;
             let updates = updates.inspect_err(|error| self.metrics.refused(error))?;
             let last = last_of(updates.inspect(|update| audit.note(update))).await?;
@@ -152,8 +153,8 @@ impl Gateway {
             audit.entry.outcome = "cancelled".into();
             let rows = table(&last, &last.estimated, precision)?;
             if last.state == State::Stopped && in_view != picking.in_view(true) {
-                let (rows, estimated) = (rows.clone(), last.estimated.clone());
-                if self.coordinator.plan_aside(caller, move || have_same_keys(&rows, &estimated)).await? {
+                let (rows, keys) = (rows.clone(), are_keys(&last.estimated, &last.provisional));
+                if self.coordinator.plan_aside(caller, move || have_same_keys(&rows, &keys)).await? {
                     in_view = picking.in_view(true);
                     continue;
                 }
@@ -165,7 +166,7 @@ impl Gateway {
             let compute = async |plan: ExactPlan| {
                 let run = |room| wrapper::run(plan.clone(), rows.clone(), room);
                 self.coordinator
-                    .compute(caller, (sql, &last), began.elapsed(), || earshot.has_client(), run)
+                    .compute(caller, (sql, &last), began.elapsed(), || liveness.has_client(), run)
                     .await
             };
             let mut lacks_a_group = false;
@@ -204,25 +205,28 @@ impl Gateway {
         caller: &Caller,
     ) -> Result<Option<(Wrapper, ExactPlan, Picking)>> {
         let lower = sql.to_lowercase();
-        let lacks_column = |error: Error| error.code == "unknown_column";
+        let lacks_column = |error: Error| error.code == Code::UnknownColumn;
         if !(lower.contains("_low") || lower.contains("_high"))
             || !self.coordinator.plan(sql, caller).await.is_err_and(lacks_column)
         {
             return Ok(None);
         }
         for wrapper in Wrapper::candidates(sql) {
-            let subquery = self.coordinator.plan(&wrapper.subquery, caller).await;
-            let Some((schema, estimated)) = subquery.ok().and_then(|it| it.estimated_columns()) else {
-                continue;
+            let Ok(subquery) = self.coordinator.plan(&wrapper.subquery, caller).await else { continue };
+            let Some((schema, estimated)) = subquery.estimated_columns() else { continue };
+            let provisional = match &subquery {
+                Statement::Online(plan) => plan.finish.provisional_columns(),
+                _ => Vec::new(),
             };
+            let keys = are_keys(&estimated, &provisional);
             let columns = columns(&schema, &estimated, Precision { bounds: true, ..precision });
             if columns.fields()[schema.fields().len()..].iter().any(|bound| wrapper.names(bound.name())) {
                 let clock = caller.clock.clone();
                 let planning = move || {
                     let plan = wrapper.plan(columns.clone(), SystemTime::now(), clock)?;
                     let each = columns.fields().iter().enumerate();
-                    let each = each.map(|(at, it)| (it.name().clone(), estimated.get(at) == Some(&false)));
-                    let picking = Picking::of(&plan.logical, each, precision.cap)?;
+                    let each = each.map(|(at, it)| (it.name().clone(), keys.get(at) == Some(&true)));
+                    let picking = Picking::of(&plan.logical, each, precision.first_rows())?;
                     Ok(Some((wrapper, plan, picking)))
                 };
                 return self.coordinator.plan_aside(caller, planning).await;
@@ -234,7 +238,7 @@ impl Gateway {
 
 fn request_for(sql: &str, precision: Precision, picked: Option<InView>) -> QueryRequest {
     let (Precision { until, largest, confidence, .. }, in_view) =
-        (precision, picked.unwrap_or(precision.in_view()));
+        (precision, picked.unwrap_or(InView::First(precision.first_rows())));
     // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
     let max_rows = if until.is_some() { usize::MAX } else { 1 };
     QueryRequest { until, largest, confidence, max_rows, in_view, ..QueryRequest::new(sql) }
@@ -245,7 +249,7 @@ async fn last_of(updates: impl Stream<Item = Update>) -> Result<Update> {
     let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
     match last.state {
         State::Exact | State::Stopped => Ok(last),
-        _ => Err(last.error.unwrap_or_else(|| Error::user("cancelled", "the query was cancelled"))),
+        _ => Err(last.error.unwrap_or_else(|| Error::user(Code::Cancelled, "the query was cancelled"))),
     }
 }
 
@@ -391,7 +395,7 @@ fn lines_of(change: &Update) -> impl Iterator<Item = &str> {
 fn of_a_change(last: &Update) -> Whole {
     let mut lines = lines_of(last);
     let changed = lines.next().and_then(|result| match Vec::from_iter(result.split(' '))[..] {
-        ["deleted" | "inserted" | "updated", count, _]
+        ["deleted" | "inserted" | "merged" | "updated", count, _]
         | ["created", _, .., "with", count, "row" | "rows"] => count.parse().ok(),
         _ => None,
     });
@@ -433,5 +437,6 @@ fn how_close(last: &Update, precision: Precision) -> Option<String> {
         false => "Only its largest groups are as close as was asked; ballpark.bounds = on shows how close the rest are".into(),
     };
     let read = read.collect::<Vec<_>>().join(", ");
-    Some(format!("this result is an estimate, from {read}. {bounds}. Rare groups may be missing"))
+    let more = last.notice.as_ref().map_or_else(String::new, |it| format!(". {}", it.trim_end_matches('.')));
+    Some(format!("this result is an estimate, from {read}. {bounds}. Rare groups may be missing{more}"))
 }

@@ -16,7 +16,7 @@ use arrow::compute::take_arrays;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Clock, Definition, Snapshot, Table};
 use ballpark_cluster::{Caller, Role, Room, checked_pieces, execute_here, trusted_rules};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_plan::ExactPlan;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
@@ -113,7 +113,7 @@ impl Wrapper {
         if ballpark_sql::parse::query_as_written(&self.around).is_err() {
             let message =
                 "only a SELECT can name a subquery's bounds; explain or store the subquery by itself";
-            return Err(Error::user("unsupported", message));
+            return Err(Error::user(Code::Unsupported, message));
         }
         let table = Definition { name: TABLE.into(), schema: columns, shard_key: None, time_column: None };
         let tables = [(TABLE, Arc::new(Table::new(0, table)))].into_iter().collect();
@@ -123,10 +123,10 @@ impl Wrapper {
         let alone = || {
             let message =
                 "a query that selects a subquery's bounds can read nothing else; join inside the subquery";
-            Error::user("unsupported", message)
+            Error::user(Code::Unsupported, message)
         };
         let plan = ballpark_plan::plan_exactly_at(&self.around, &snapshot, "it selects bounds", now);
-        let plan = plan.map_err(|error| if error.code == "unknown_table" { alone() } else { error })?;
+        let plan = plan.map_err(|error| if error.code == Code::UnknownTable { alone() } else { error })?;
         // These could multiply rows.
         let (mut multiplies, mut is_shared) = (false, false);
         plan.logical.apply_with_subqueries(|node| {
@@ -136,7 +136,7 @@ impl Wrapper {
         })?;
         if is_shared {
             let message = "a query that selects a subquery's bounds can use this part of it only once";
-            return Err(Error::user("unsupported", message));
+            return Err(Error::user(Code::Unsupported, message));
         }
         if multiplies { Err(alone()) } else { Ok(plan) }
     }

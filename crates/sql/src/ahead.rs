@@ -12,6 +12,7 @@ use super::filters::outer_columns;
 use super::marks::needs_a_mark;
 use super::once;
 use super::totals::is_correlated_value;
+use super::unknowns::tests_of;
 use crate::dialect::Kernel;
 
 /// What their names begin with.
@@ -243,10 +244,16 @@ impl Ahead {
 
     /// For a step in which no subquery that becomes a join can be a value.
     fn take_all(&mut self, mut expr: Expr) -> Result<Expr> {
+        let is_in = |it: &Expr| matches!(it, Expr::InSubquery(among) if !among.negated);
         each(&mut expr, &mut |part| {
+            // Once it has been taken, nothing else would show that an IN is only tested.
+            let is_tested = matches!(part, Expr::IsTrue(it) if is_in(it));
+            for test in tests_of(part).into_iter().filter(|it| !is_tested && is_in(it)) {
+                *test = std::mem::take(test).is_true();
+            }
             match part {
                 // What is taken has no step ahead of its own.
-                _ if needs_a_mark(part) => {
+                _ if is_tested || needs_a_mark(part) => {
                     each_copied(part, &mut |_| {
                         not_impl_err!(
                             "here a random value or a correlated subquery cannot be sought; select it in a subquery first"

@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::collections::HashSet;
 
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -180,7 +180,7 @@ fn visits(plan: &LogicalPlan) -> Result<usize> {
 
 fn too_large() -> Error {
     Error::user(
-        "too_large",
+        Code::TooLarge,
         "the query is too large once its CTEs and subqueries are written out; simplify it",
     )
 }

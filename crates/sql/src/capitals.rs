@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::Schema;
 use ballpark_catalog::Snapshot;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, ObjectNamePart, Query, Select,
     SelectItem, SelectItemQualifiedWildcardKind, Statement, TableAlias, TableFactor, TableWithJoins,
@@ -42,7 +42,7 @@ fn require_one_reading(name: &Ident, exists: impl Fn(&str) -> bool) -> Result<()
         return Ok(());
     }
     let message = format!("without quotes, {name} would be \"{here}\" here; write that, or \"{in_a_query}\"");
-    Err(Error::user("bad_sql", message))
+    Err(Error::user(Code::BadSql, message))
 }
 
 struct Names {

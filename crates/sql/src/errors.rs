@@ -1,12 +1,15 @@
 //! Errors that point at the place in the SQL, and suggest what was meant.
 
-use ballpark_error::{Error, Kind};
+use std::sync::LazyLock;
+
+use ballpark_error::{Code, Error, Kind};
 use datafusion::common::{Column, SchemaError};
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
+use regex::Regex;
 
 /// How DataFusion begins to refuse some sound SQL, and what to say instead.
-const REWORDED: [(&str, &str); 4] = [
+const REFUSALS: [(&str, &str); 4] = [
     ("Correlated scalar subquery can only be used in", crate::correlated::REFUSAL),
     (
         "Correlated scalar subquery must be aggregated",
@@ -36,7 +39,7 @@ pub fn of_parser(error: &ParserError, sql: &str) -> Error {
         }
         None => message.into(),
     };
-    Error::user("bad_sql", message)
+    Error::user(Code::BadSql, message)
 }
 
 pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
@@ -44,37 +47,79 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
     let start = first.diagnostic().and_then(|diagnostic| diagnostic.span).map(|span| span.start);
     let mut ours = match first.find_root() {
         DataFusionError::SchemaError(inner, _) => match inner.as_ref() {
-            SchemaError::FieldNotFound { field, valid_fields } => unknown_column(field, valid_fields),
-            other => Error::user("bad_sql", other),
+            SchemaError::FieldNotFound { field, valid_fields } => {
+                unknown_column(&crate::outer_tables::as_written(field), valid_fields)
+            }
+            other => Error::user(Code::BadSql, other),
         },
-        DataFusionError::Plan(what) if let Some(column) = ungrouped_column(what) => Error::user(
-            "bad_sql",
-            format!(
-                "{column} must appear in the GROUP BY, or be inside an aggregate such as MIN or ANY_VALUE"
-            ),
-        ),
         DataFusionError::Plan(what) | DataFusionError::NotImplemented(what)
-            if let Some((_, ours)) = REWORDED.iter().find(|(theirs, _)| what.starts_with(theirs)) =>
+            if let Some((_, ours)) = REFUSALS.iter().find(|(theirs, _)| what.starts_with(theirs)) =>
         {
-            Error::user("unsupported", ours)
+            Error::user(Code::Unsupported, ours)
         }
-        DataFusionError::Plan(what) => Error::user("bad_sql", what),
+        DataFusionError::Plan(what) => Error::user(Code::BadSql, with_types_of_sql(what)),
         _ => Error::from(error),
     };
     // DataFusion reports many a mistake of typing as its own bug.
     if ours.kind == Kind::Bug {
-        ours = Error::user("bad_sql", ours.message.lines().next().unwrap_or_default());
+        ours = Error::user(Code::BadSql, ours.message.lines().next().unwrap_or_default());
     }
+    ours.message = reworded(ours.message);
     if let Some(start) = start {
         ours.message = point(&ours.message, sql, start.line as usize, start.column as usize);
     }
     ours
 }
 
-/// The rest of DataFusion's message lists the aggregates as they have been rewritten.
-fn ungrouped_column(message: &str) -> Option<&str> {
-    let (_, rest) = message.split_once("While expanding wildcard, column \"")?;
-    Some(rest.split_once("\" must appear in the GROUP BY")?.0)
+/// Those of DataFusion's messages that speak of its own workings, each as a pattern and what replaces it.
+const REWORDINGS: [(&str, &str); 7] = [
+    (
+        r#"Column in (.*) must be in GROUP BY .* column "(.*?)" must appear.*"#,
+        "$2 in the $1 must be in GROUP BY, or under an aggregate such as ANY_VALUE",
+    ),
+    (
+        "Aggregate function calls cannot be nested.*",
+        "aggregates cannot be nested; take the inner one in a subquery",
+    ),
+    (r"\nThis issue was likely caused by a bug in DataFusion.*?/issues\.?", ""),
+    ("this use of RAW FIELD ACCESS.*", "lists and subscripts are not supported"),
+    (
+        "In/Exist/SetComparison subquery can only be used.*",
+        "a subquery cannot be tested here; select it first",
+    ),
+    (
+        r"(?s)Invalid function '(lag|lead|rank|dense_rank|row_number|ntile)'.*",
+        "$1 is a window function, and needs OVER",
+    ),
+    (r"Cannot get result type for temporal operation ([^:]*):.*", "there is no operator $1"),
+];
+
+fn reworded(message: String) -> String {
+    static PATTERNS: LazyLock<[(Regex, &str); REWORDINGS.len()]> = LazyLock::new(|| {
+        REWORDINGS.map(|(theirs, ours)| (Regex::new(theirs).expect("the patterns are valid"), ours))
+    });
+    PATTERNS.iter().fold(message, |message, (theirs, ours)| theirs.replace(&message, *ours).into())
+}
+
+/// DataFusion names types as Arrow does, and lists a function's signatures as its own code has them.
+fn with_types_of_sql(message: &str) -> String {
+    const NAMES: [(&str, &str); 12] = [
+        ("Utf8View", "VARCHAR"),
+        ("Utf8", "VARCHAR"),
+        ("Int64", "BIGINT"),
+        ("Int32", "INTEGER"),
+        ("Int16", "SMALLINT"),
+        ("Int8", "TINYINT"),
+        ("Float64", "DOUBLE"),
+        ("Float32", "FLOAT"),
+        ("Decimal128", "DECIMAL"),
+        ("Date32", "DATE"),
+        ("Timestamp(µs)", "TIMESTAMP"),
+        ("Interval(MonthDayNano)", "INTERVAL"),
+    ];
+    let message = message.split("\n\tCandidate functions").next().unwrap_or(message);
+    let message = message.rsplit("Error during planning: ").next().unwrap_or(message);
+    NAMES.iter().fold(message.into(), |message, (theirs, ours)| message.replace(theirs, ours))
 }
 
 fn unknown_column(wanted: &Column, known: &[Column]) -> Error {
@@ -86,7 +131,7 @@ fn unknown_column(wanted: &Column, known: &[Column]) -> Error {
         Some(best) if likeness(best) > 0.75 => format!("; did you mean {}?", best.quoted_flat_name()),
         _ => "; DESCRIBE lists a table's columns".into(),
     };
-    Error::user("unknown_column", format!("there is no column {}{hint}", wanted.flat_name()))
+    Error::user(Code::UnknownColumn, format!("there is no column {}{hint}", wanted.flat_name()))
 }
 
 /// Adds the line of SQL, cut to a screen's width, with a caret under the place. Both count from 1.

@@ -15,20 +15,22 @@ use datafusion::logical_expr::utils::{
 use datafusion::logical_expr::{BinaryExpr, Expr, Filter, Join, LogicalPlan, Operator, Subquery};
 use itertools::Itertools;
 
-use super::Reference;
 use super::bulk::{self, Allowance};
 use super::guards::may_fail;
+use super::sieves::Moved;
 use super::simplify::is_comparison;
+use super::{Reference, asof};
 
 /// The least that a new condition costs. Each makes a chain of ANDs one level deeper.
 const TERMS_A_CONDITION: usize = 128;
 
-pub fn push_down(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn push_down(plan: LogicalPlan, moved: Moved) -> Result<LogicalPlan> {
     let mut allowance = Allowance::of(&plan);
-    plan.transform_down_with_subqueries(|step| one_step(step, &mut allowance).map(Transformed::yes)).data()
+    plan.transform_down_with_subqueries(|step| one_step(step, moved, &mut allowance).map(Transformed::yes))
+        .data()
 }
 
-fn one_step(mut plan: LogicalPlan, allowance: &mut Allowance) -> Result<LogicalPlan> {
+fn one_step(mut plan: LogicalPlan, moved: Moved, allowance: &mut Allowance) -> Result<LogicalPlan> {
     ballpark_memory::carry_on()?;
     let mut conditions = Vec::new();
     while let LogicalPlan::Filter(filter) = plan {
@@ -36,7 +38,7 @@ fn one_step(mut plan: LogicalPlan, allowance: &mut Allowance) -> Result<LogicalP
         plan = Arc::unwrap_or_clone(filter.input);
     }
     match plan {
-        LogicalPlan::Join(join) => into_join(join, conditions, allowance),
+        LogicalPlan::Join(join) => into_join(join, conditions, moved, allowance),
         LogicalPlan::TableScan(mut scan) if Reference::of(&scan).is_some() && scan.fetch.is_none() => {
             // They only rule out segments there, so the filter stays.
             let known = conditions.iter().filter(|it| may_move(it) && subqueries(it).is_empty());
@@ -57,9 +59,9 @@ fn filtered(plan: LogicalPlan, mut conditions: Vec<Expr>) -> Result<LogicalPlan>
     }
 }
 
-/// One that gives a new value each time must be asked of just the rows for which it was written.
+/// One that gives a new value each time must be asked of just the rows for which it was written. So must an ASOF JOIN's inequality.
 fn may_move(condition: &Expr) -> bool {
-    !condition.is_volatile() && !condition.contains_outer()
+    !condition.is_volatile() && !condition.contains_outer() && asof::marked(condition).is_none()
 }
 
 pub fn subqueries(expr: &Expr) -> Vec<&Subquery> {
@@ -159,7 +161,12 @@ fn rewritten(condition: &Expr, schema: &DFSchema, sources: &[Option<Expr>]) -> R
     condition.clone().transform_up(replace).data()
 }
 
-fn into_join(mut join: Join, conditions: Vec<Expr>, allowance: &mut Allowance) -> Result<LogicalPlan> {
+fn into_join(
+    mut join: Join,
+    conditions: Vec<Expr>,
+    moved: Moved,
+    allowance: &mut Allowance,
+) -> Result<LogicalPlan> {
     use JoinType::*;
     // Which sides may lose the rows that fail a condition of the WHERE, and which those that fail one of the ON.
     let (for_where, for_on) = match join.join_type {
@@ -179,6 +186,11 @@ fn into_join(mut join: Join, conditions: Vec<Expr>, allowance: &mut Allowance) -
     let (mut below, mut between, mut above) = ([Vec::new(), Vec::new()], Vec::new(), Vec::new());
     let on = join.filter.take().into_iter().flat_map(split_conjunction_owned).map(|it| (it, true));
     for (condition, is_on) in on.chain(conditions.into_iter().map(|it| (it, false))) {
+        // A selected subquery may guard those after it. They wait for it only once the query has failed, since that is slower.
+        if moved == Moved::Safe && join.join_type == LeftMark && !above.is_empty() && may_fail(&condition) {
+            above.push(condition);
+            continue;
+        }
         let mut open = (0..2).filter(|&side| if is_on { for_on[side] } else { for_where[side] });
         if let Some(side) = open.clone().find(|&side| reads_only(side, &condition)) {
             below[side].push(condition);

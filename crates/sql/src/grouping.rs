@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, not_impl_err};
 use datafusion::error::Result as Planned;
@@ -160,7 +160,7 @@ pub fn at_position<'a>(key: &Expr, selected: &'a [SelectItem]) -> Result<Option<
     let found = position.checked_sub(1).and_then(|before| named.into_iter().nth(before));
     let message =
         || format!("GROUP BY names column {position}, but SELECT lists no such column; give its name");
-    found.map(Some).ok_or_else(|| Error::user("bad_sql", message()))
+    found.map(Some).ok_or_else(|| Error::user(Code::BadSql, message()))
 }
 
 /// An alias in `GROUPING(..)` may also be a column's name, which wins. But where only one of the alias and its
@@ -209,5 +209,5 @@ fn within_limit(bytes: usize) -> Result<()> {
 }
 
 fn too_many() -> Error {
-    Error::user("too_large", "the query has too many grouping sets; list those that you need")
+    Error::user(Code::TooLarge, "the query has too many grouping sets; list those that you need")
 }

@@ -19,16 +19,14 @@ pub struct Input {
     pub alias: String,
     pub table: String,
     pub edition: Edition,
-    /// The type of each of the table's columns.
+    /// The type of each of the table's columns, and then of any that it is widened by.
     pub types: Vec<DataType>,
 }
 
 impl Input {
     pub fn new(alias: String, table: &Table) -> Self {
         let types = table.schema.fields().iter().map(|field| field.data_type().clone()).collect();
-        let identity = BuildHasherDefault::<DefaultHasher>::new().hash_one((table.id, &table.name));
-        let edition = Edition { table: identity, last_loads: table.last_loads, rows: table.rows() };
-        Self { alias, table: table.name.clone(), edition, types }
+        Self { alias, table: table.name.clone(), edition: Edition::of(table), types }
     }
 }
 
@@ -43,6 +41,11 @@ pub struct Edition {
 }
 
 impl Edition {
+    pub fn of(table: &Table) -> Self {
+        let identity = BuildHasherDefault::<DefaultHasher>::new().hash_one((table.id, &table.name));
+        Self { table: identity, last_loads: table.last_loads, rows: table.rows() }
+    }
+
     /// Rows are only ever added. It says no of an edition that is too many loads back to tell.
     pub fn includes(&self, other: &Self) -> bool {
         self.table == other.table && self.last_loads.contains(&other.last_loads[0])

@@ -5,12 +5,12 @@
 
 use arrow::datatypes::{DataType, Field};
 use ballpark_catalog::{QUERY_HISTORY, Table};
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use ballpark_storage::{LOCAL_TIME, LogicalType};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, TableReference};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan};
 
 use crate::Reference;
 use crate::dialect::label_of;
@@ -32,7 +32,7 @@ const SOURCES: [&str; 3] = ["now", "to_timestamp", "instant_in_zone"];
 pub fn no_instant() -> Error {
     let message =
         "timestamps are in UTC; for local time, write AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'";
-    Error::user("unsupported", message)
+    Error::user(Code::Unsupported, message)
 }
 
 /// What a timestamp stands for. One that is computed from several is of the greatest of their kinds.
@@ -137,6 +137,7 @@ pub(crate) fn of_plan(plan: &LogicalPlan, outer: &Scope) -> Vec<TimeKind> {
             turn.map_or(vec![TimeKind::Local; fields.len()], |(_, kinds)| kinds.clone())
         }
         LogicalPlan::Projection(projection) => projection.expr.iter().map(kind).collect(),
+        LogicalPlan::Distinct(Distinct::On(distinct)) => distinct.select_expr.iter().map(kind).collect(),
         LogicalPlan::Values(rows) => {
             (0..fields.len()).map(|at| greatest(rows.values.iter().map(|row| of_cell(&row[at])))).collect()
         }
@@ -206,9 +207,12 @@ pub(crate) fn of_expr(expr: &Expr, scope: &Scope) -> TimeKind {
                 Expr::ScalarFunction(call) if call.name() == "nvl2" => call.args.iter().skip(1).collect(),
                 _ => operands_of(expr),
             };
+            // A series is a list until it is unnested.
+            let is_of_times =
+                |of: DataType| has_times(if let DataType::List(it) = &of { it.data_type() } else { &of });
             let data_type = || scope.iter().find_map(|(schema, _)| expr.get_type(schema.as_ref()).ok());
             match greatest(operands.into_iter().map(kind)) {
-                kind if kind != TimeKind::Local && data_type().is_none_or(|it| has_times(&it)) => kind,
+                kind if kind != TimeKind::Local && data_type().is_none_or(is_of_times) => kind,
                 _ => TimeKind::Local,
             }
         }

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, SchemaRef};
-use ballpark_catalog::Snapshot;
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{PUBLIC_SCHEMA, Snapshot, stored_name};
+use ballpark_error::{Code, Error, Result};
 use datafusion::common::TableReference;
 use datafusion::common::config::ConfigOptions;
 use datafusion::datasource::cte_worktable::CteWorkTable;
@@ -14,21 +14,24 @@ use datafusion::error::Result as Planned;
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::{
-    AggregateUDF, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF,
+    AggregateUDF, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, Volatility, WindowUDF,
 };
 use datafusion::optimizer::{Analyzer, Optimizer};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
+use super::names::DATABASE;
 use super::once::Ctes;
+use super::pivot::Pivots;
 use super::rules::{self, KeylessTables};
 use super::scopes::{ColumnsFirst, Doubts};
 use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
-use super::{Reference, bare_calls, capitals};
+use super::{Reference, asof, bare_calls, capitals, outer_tables, versions};
 use crate::dialect::{
-    self, Coalesce, Dialect, Hyperbolic, Json, Kernel, Lossless, Mended, Spelling, TimeInZone,
+    self, Coalesce, Dialect, Digest, Hyperbolic, Json, Kernel, Lossless, Mended, Series, Spelling,
+    TimeBucket, TimeInZone,
 };
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
@@ -77,8 +80,11 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
             Spelling::ForInstant.into(),
             Spelling::ForColumn.into(),
             TimeInZone.into(),
+            TimeBucket.into(),
+            asof::Marker.into(),
             Spelling::ForTimeOfDay.into(),
             Spelling::ForUuid.into(),
+            Spelling::ForJson.into(),
         ]
         .map(Arc::new),
     );
@@ -87,6 +93,8 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     scalars.extend(Mended::all().map(Arc::new));
     scalars.extend(Hyperbolic::all().map(Arc::new));
     scalars.extend(Json::ALL.map(|function| Arc::new(function.into())));
+    scalars.extend(Digest::ALL.map(|function| Arc::new(function.into())));
+    scalars.extend(Series::ALL.map(|function| Arc::new(function.into())));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     aggregates.retain(|function| is_offered(function.name()));
     aggregates.extend(dialect::aggregate_functions().into_iter().map(Arc::new));
@@ -115,6 +123,10 @@ impl Library {
         self.scalars.contains_key(function)
     }
 
+    pub fn is_volatile(&self, function: &str) -> bool {
+        self.scalars.get(function).is_some_and(|it| it.signature().volatility == Volatility::Volatile)
+    }
+
     pub fn is_aggregate(&self, function: &str) -> bool {
         self.aggregates.contains_key(function)
     }
@@ -133,8 +145,8 @@ fn by_name<F>(functions: Vec<Arc<F>>, names: fn(&F) -> (&str, &[String])) -> Has
 pub struct Names<'a> {
     snapshot: Option<&'a Snapshot>,
     tables: Arc<KeylessTables>,
-    /// The same, as DataFusion takes it.
-    planners: [Arc<dyn RelationPlanner>; 1],
+    /// The first is `tables`, as DataFusion takes it.
+    planners: [Arc<dyn RelationPlanner>; 2],
     views: Expansions,
 }
 
@@ -145,14 +157,14 @@ impl<'a> Names<'a> {
 
     pub fn within(snapshot: Option<&'a Snapshot>, views: Expansions) -> Self {
         let tables = Arc::new(KeylessTables::default());
-        Self { snapshot, planners: [tables.clone()], tables, views }
+        Self { snapshot, planners: [tables.clone(), Arc::new(Pivots)], tables, views }
     }
 
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         let Some(snapshot) = self.snapshot.filter(|_| bare_calls::are_in(&statement)) else {
-            return self.plan_in_either_case(statement);
+            return self.plan_in_any_spelling(statement);
         };
-        match self.plan_in_either_case(statement.clone()) {
+        match self.plan_in_any_spelling(statement.clone()) {
             Err(error) if bare_calls::write_out(&mut statement, &error, snapshot) => {
                 Self::within(self.snapshot, self.views.clone()).plan(statement)
             }
@@ -160,16 +172,35 @@ impl<'a> Names<'a> {
         }
     }
 
-    fn plan_in_either_case(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
-        let Some(lowered) = capitals::lowered(&mut statement) else { return self.plan_as_it_is(statement) };
-        let again = || Self::within(self.snapshot, self.views.clone()).plan_as_it_is(lowered);
-        self.plan_as_it_is(statement).or_else(|error| again().map_err(|_| error))
+    fn plan_in_any_spelling(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
+        let others = [capitals::lowered(&mut statement), outer_tables::with_own_schemas(&mut statement)];
+        let mut others = others.into_iter().flatten().peekable();
+        let first = self.plan_as_it_is(statement);
+        let is_sound = |it: &Planned<_>| it.as_ref().is_ok_and(|plan| !outer_tables::may_be_mistaken(plan));
+        if others.peek().is_none() || is_sound(&first) {
+            return first;
+        }
+        others.map(|it| self.afresh().plan_as_it_is(it)).find(is_sound).unwrap_or(first)
     }
 
-    fn plan_as_it_is(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
+    fn plan_as_it_is(&self, statement: ast::Statement) -> Planned<LogicalPlan> {
+        let mut is_first = true;
+        super::lateral_aliases::planned(statement, |statement| match std::mem::take(&mut is_first) {
+            true => self.plan_once(statement),
+            false => self.afresh().plan_once(statement),
+        })
+    }
+
+    /// For another try at the same statement.
+    fn afresh(&self) -> Self {
+        Self::within(self.snapshot, self.views.clone())
+    }
+
+    fn plan_once(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
         *self.tables.stars.lock() = Stars::of(&statement);
         let (ctes, doubts) = (Ctes::of(&statement), Doubts::of(&statement));
+        outer_tables::qualify_columns(&mut statement);
         let plan = self.planner().sql_statement_to_plan(statement)?;
         doubts.settle(&plan)?;
         self.tables.stars.lock().require_replaced()?;
@@ -184,20 +215,26 @@ impl<'a> Names<'a> {
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Planned<Arc<dyn TableSource>> {
         ballpark_memory::carry_on()?;
-        let unknown =
-            || Err(Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into());
-        let (Some(snapshot), None | Some("public")) = (self.snapshot, name.schema()) else {
-            return unknown();
+        let schema = name.schema().unwrap_or(PUBLIC_SCHEMA);
+        let message = || format!("there is no table {name}; try SHOW TABLES");
+        let Some(snapshot) = self.snapshot.filter(|it| it.has_schema(schema)) else {
+            return Err(Error::user(Code::UnknownTable, message()).into());
         };
-        self.views.require_read(name.table(), snapshot)?;
-        if name.catalog().is_some_and(|catalog| catalog != "ballpark") {
-            return unknown();
+        if let Some(version) = name.catalog().and_then(versions::version_in) {
+            let table = snapshot.table_at(&stored_name(schema, name.table()), version)?;
+            return Ok(Arc::new(Reference { input: 0, table }));
         }
-        let source = match snapshot.views.get(name.table()) {
-            Some(view) => self.views.expand(name.table(), view, snapshot)?,
-            None => Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }),
+        if name.catalog().is_some_and(|catalog| catalog != DATABASE) {
+            self.views.require_read(&stored_name(schema, name.table()), snapshot)?;
+            return Err(Error::user(Code::UnknownTable, message()).into());
+        }
+        let name = stored_name(schema, name.table());
+        self.views.require_read(&name, snapshot)?;
+        let source = match snapshot.views.get(&name) {
+            Some(view) => self.views.expand(&name, view, snapshot)?,
+            None => Arc::new(Reference { input: 0, table: snapshot.table(&name)?.clone() }),
         };
-        self.views.with_original_columns(name.table(), source, snapshot)
+        self.views.with_original_columns(&name, source, snapshot)
     }
 
     fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Planned<Arc<dyn TableSource>> {

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, NamedWindowExpr, OrderBy,
     OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, UnaryOperator, Value, Visit,
@@ -201,7 +201,7 @@ impl Visitor for Measure {
                     && name.value.to_lowercase().starts_with("arrow_")
                 {
                     let message = format!("{name} is not supported; use CAST");
-                    return ControlFlow::Break(Error::user("unsupported", message));
+                    return ControlFlow::Break(Error::user(Code::Unsupported, message));
                 }
                 if let FunctionArguments::List(list) = &call.args {
                     list_of(list.args.len())?;
@@ -363,5 +363,5 @@ pub fn within(count: usize, most: usize, what: &str) -> ControlFlow<Error> {
     if count <= most {
         return ControlFlow::Continue(());
     }
-    ControlFlow::Break(Error::user("too_large", format!("the query has over {most} {what}; simplify it")))
+    ControlFlow::Break(Error::user(Code::TooLarge, format!("the query has over {most} {what}; simplify it")))
 }

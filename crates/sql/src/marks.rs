@@ -4,7 +4,6 @@
 //! would have under an OR, each of which marks the rows that have a partner.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::ops::ControlFlow;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -12,10 +11,11 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection};
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
-use datafusion::sql::sqlparser::ast::{self, OrderBy, Query, Select, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, OrderBy, Select};
 
 use crate::correlated::refuse;
 use crate::shorthand::label;
+use crate::visit::{Turn, visit_own_expressions};
 
 pub fn needs_a_mark(part: &Expr) -> bool {
     matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))
@@ -48,48 +48,32 @@ pub fn join(step: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPl
 
 /// DataFusion names each just `IN` or `EXISTS`, and would take one key, aggregate or window for another that differs only there.
 pub fn tell_apart(select: &mut Select, order: Option<&mut OrderBy>) {
-    let mut values = Labels { queries: 0, calls: 1 };
-    _ = (select.projection.visit(&mut values), select.group_by.visit(&mut values));
-    _ = (select.named_window.visit(&mut values), order.map(|it| it.visit(&mut values)));
-    let mut conditions = Labels { queries: 0, calls: 0 };
-    _ = (select.having.visit(&mut conditions), select.qualify.visit(&mut conditions));
+    visit_own_expressions(&mut select.projection, label_in_calls(1));
+    visit_own_expressions(&mut select.group_by, label_in_calls(1));
+    visit_own_expressions(&mut select.named_window, label_in_calls(1));
+    if let Some(order) = order {
+        visit_own_expressions(order, label_in_calls(1));
+    }
+    visit_own_expressions(&mut select.having, label_in_calls(0));
+    visit_own_expressions(&mut select.qualify, label_in_calls(0));
 }
 
-/// Labels those that are in no subquery, and in a call.
-struct Labels {
-    queries: usize,
-    calls: usize,
-}
-
-impl VisitorMut for Labels {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.queries += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.queries -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        self.calls += usize::from(matches!(expr, ast::Expr::Function(_)));
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        use ast::Expr::{AllOp, AnyOp, Exists, Function, InSubquery, Subquery};
-        self.calls -= usize::from(matches!(expr, Function(_)));
+/// Labels those that are in a call, beginning as if within so many `calls`.
+fn label_in_calls(mut calls: usize) -> impl FnMut(&mut ast::Expr, Turn) {
+    use ast::Expr::{AllOp, AnyOp, Exists, Function, InSubquery, Subquery};
+    move |expr, turn| {
         let is_one = match &*expr {
             AllOp { right, .. } | AnyOp { right, .. } => matches!(**right, Subquery(_)),
             other => matches!(other, Exists { .. } | InSubquery { .. }),
         };
-        if is_one && self.queries == 0 && self.calls > 0 {
-            let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(expr.to_string());
-            label(expr, format!("subquery {digest:x}"));
+        match (turn, &*expr) {
+            (Turn::Before, Function(_)) => calls += 1,
+            (Turn::After, Function(_)) => calls -= 1,
+            (Turn::After, _) if is_one && calls > 0 => {
+                let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(expr.to_string());
+                label(expr, format!("subquery {digest:x}"));
+            }
+            _ => {}
         }
-        ControlFlow::Continue(())
     }
 }

@@ -1,32 +1,55 @@
 //! How SQL spells the names of tables, columns and types.
 
 use arrow::datatypes::{DataType, Field};
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{PUBLIC_SCHEMA, stored_name};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::LogicalType;
 use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+/// The name of the one database that a cluster is.
+pub const DATABASE: &str = "ballpark";
+
+/// The stored name that a name spells, with no regard to a search path.
 pub fn table_name(name: &ObjectName) -> Result<String> {
+    parts_of(name).map(|(schema, table)| stored_name(schema.as_deref().unwrap_or(PUBLIC_SCHEMA), &table))
+}
+
+/// A name's schema, if it has one, and its last part.
+pub fn parts_of(name: &ObjectName) -> Result<(Option<String>, String)> {
     match name.0.iter().map(|part| part.as_ident().map(normalize)).collect::<Vec<_>>().as_slice() {
-        [Some(table)] => Ok(table.clone()),
-        [Some(schema), Some(table)] if schema == "public" => Ok(table.clone()),
-        _ => Err(Error::user("bad_sql", format!("there are no schemas; name {name} by its last part alone"))),
+        [Some(table)] => Ok((None, table.clone())),
+        [schema @ Some(_), Some(table)] => Ok((schema.clone(), table.clone())),
+        [Some(database), schema @ Some(_), Some(table)] if database == DATABASE => {
+            Ok((schema.clone(), table.clone()))
+        }
+        _ => Err(Error::user(
+            Code::BadSql,
+            format!("{name} is no name of a table; write [[{DATABASE}.]schema.]table"),
+        )),
     }
+}
+
+/// SQL for a stored name, which means it under any search path.
+pub fn absolute(name: &str) -> String {
+    format!("{PUBLIC_SCHEMA}.{}", quoted(name))
 }
 
 /// The table that a query would read by this text, if it is a name.
 pub fn name_in_sql(text: &str) -> Option<String> {
+    table_name(&parsed_name(text)?).ok()
+}
+
+/// As [`parts_of`], if the text is a name.
+pub fn parts_in_sql(text: &str) -> Option<(Option<String>, String)> {
+    parts_of(&parsed_name(text)?).ok()
+}
+
+fn parsed_name(text: &str) -> Option<ObjectName> {
     let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
-    let name = parser.parse_object_name(false).ok().filter(|_| parser.peek_token().token == Token::EOF)?;
-    let parts: Option<Vec<_>> = name.0.iter().map(|part| part.as_ident().map(normalize)).collect();
-    match &parts?[..] {
-        [table] => Some(table.clone()),
-        [schema, table] if schema == "public" => Some(table.clone()),
-        [catalog, schema, table] if catalog == "ballpark" && schema == "public" => Some(table.clone()),
-        _ => None,
-    }
+    parser.parse_object_name(false).ok().filter(|_| parser.peek_token().token == Token::EOF)
 }
 
 pub fn normalize(ident: &Ident) -> String {

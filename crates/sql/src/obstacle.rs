@@ -33,15 +33,19 @@ impl From<DataFusionError> for Obstacle {
     }
 }
 
-pub const NESTED: &str =
-    "it joins rows to the groups of a subquery, and a sample of sums is not a sample of rows";
+pub const NESTED: &str = "it joins rows to the groups of a subquery, and a sample of sums is not a sample of rows; \
+                          group that subquery by the shard key, or store its groups as a table";
 
-pub const SUBQUERY: &str = "one of its subqueries cannot be turned into a plain join";
+pub const SUBQUERY: &str = "one of its subqueries cannot be turned into a plain join; test it in a WHERE, outside any OR, \
+                            or tie it to its row by the shard key alone";
 
 pub fn reason_against(plan: &LogicalPlan) -> &'static str {
     match plan {
         LogicalPlan::Aggregate(_) => NESTED,
-        LogicalPlan::Window(_) => "it uses a window function",
+        LogicalPlan::Window(_) => {
+            "it uses a window function over rows; keep each shard key's first row by ROW_NUMBER, take an aggregate of \
+             whole partitions, or group the rows first"
+        }
         LogicalPlan::Distinct(_) => "it uses DISTINCT or UNION, and no sample tells which values it missed",
         LogicalPlan::RecursiveQuery(_) => "it is recursive",
         LogicalPlan::Union(_) => "it uses UNION",

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, Query, SelectItem, SetExpr, Value, VisitMut, VisitorMut,
 };
@@ -15,8 +15,8 @@ use itertools::Itertools;
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
 use super::{
-    clauses, errors, grouping, lookalikes, marks, recursion, scopes, shorthand, times, unions, unsupported,
-    using,
+    asof, clauses, distinct_on, errors, grouping, lookalikes, marks, pivot, recursion, scopes, shorthand,
+    times, unions, unsupported, using, versions,
 };
 use crate::dialect::{CELL, within_limit};
 use crate::literals;
@@ -58,7 +58,7 @@ pub fn joined(outer: &str, inner: Box<Query>) -> Result<Box<Query>> {
 pub fn query_as_written(sql: &str) -> Result<Box<Query>> {
     match as_written(sql)? {
         ast::Statement::Query(query) => Ok(query),
-        _ => Err(Error::user("bad_sql", "this must be a SELECT")),
+        _ => Err(Error::user(Code::BadSql, "this must be a SELECT")),
     }
 }
 
@@ -94,7 +94,7 @@ pub fn as_written(sql: &str) -> Result<ast::Statement> {
         })
         .map_err(|error| errors::of_parser(&error, sql))?;
     let (Some(statement), None) = (statements.pop(), statements.pop()) else {
-        return Err(Error::user("bad_sql", "send exactly one statement"));
+        return Err(Error::user(Code::BadSql, "send exactly one statement"));
     };
     limits::check_tree(&statement)?;
     Ok(statement)
@@ -127,9 +127,13 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
     if tokens.iter().any(|it| matches!(it.token, Token::HexStringLiteral(_))) {
         return Err(ParserError::ParserError("hexadecimal constants are not supported".into()));
     }
+    if words(&tokens).next().is_some_and(|(_, first)| is(first, "pivot")) {
+        return Err(ParserError::ParserError(pivot::USAGE.into()));
+    }
     if continues_a_text(&tokens) {
         return Err(ParserError::ParserError("a text goes on in the next line; join the two with ||".into()));
     }
+    let tokens = versions::respell(asof::respell(tokens)?, dialect);
     let tokens = enclose_keys(part_isnull(trim_spaces(fetch_as_limit(tokens))))
         .into_iter()
         .flat_map(part_sign)
@@ -138,11 +142,11 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
 }
 
 /// All but spaces and comments, each with its place.
-fn words(tokens: &[TokenWithSpan]) -> impl Iterator<Item = (usize, &Token)> {
+pub(crate) fn words(tokens: &[TokenWithSpan]) -> impl Iterator<Item = (usize, &Token)> {
     tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)))
 }
 
-fn is(token: &Token, word: &str) -> bool {
+pub(crate) fn is(token: &Token, word: &str) -> bool {
     matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word))
 }
 
@@ -307,7 +311,7 @@ impl VisitorMut for Prepare {
         clauses::lift_null_treatment(expr);
         flow(times::spell_out(expr))?;
         self.depth += 1;
-        self.doublings += usize::from(doubles(expr));
+        self.doublings += doublings(expr);
         within(self.doublings, MOST_DOUBLINGS, "levels of COALESCE, BETWEEN or IN, one inside another")?;
         within(self.depth, MOST_DEPTH, "levels of operators in one expression")
     }
@@ -315,7 +319,7 @@ impl VisitorMut for Prepare {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(ballpark_memory::carry_on())?;
         self.depth -= 1;
-        self.doublings -= usize::from(doubles(expr));
+        self.doublings -= doublings(expr);
         clauses::regroup(expr);
         clauses::negate_base(expr);
         clauses::spell_out_no_escape(expr);
@@ -336,13 +340,13 @@ impl VisitorMut for Prepare {
                 }
             }
             Expr::Struct { .. } | Expr::Dictionary(_) => {
-                return ControlFlow::Break(Error::user("unsupported", "structs are not supported"));
+                return ControlFlow::Break(Error::user(Code::Unsupported, "structs are not supported"));
             }
             _ => {}
         }
         if let Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } = expr {
             return ControlFlow::Break(Error::user(
-                "unsupported",
+                Code::Unsupported,
                 "beside DuckDB's own syntax, write ^ as POWER(a, b)",
             ));
         }
@@ -384,13 +388,18 @@ impl VisitorMut for Prepare {
             match body {
                 SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, right]),
                 SetExpr::Select(select) if select.projection.is_empty() => {
-                    return ControlFlow::Break(Error::user("bad_sql", "a SELECT needs at least one column"));
+                    return ControlFlow::Break(Error::user(
+                        Code::BadSql,
+                        "a SELECT needs at least one column",
+                    ));
                 }
                 other => {
                     self.selects += 1;
                     within(self.selects, MOST_SELECTS, "SELECTs")?;
                     if let SetExpr::Select(select) = other {
                         name_columns(select);
+                        distinct_on::name_positions(select);
+                        flow(asof::mark_in_select(select))?;
                         using::open_wildcard(select);
                         clauses::of_select(select);
                     } else if let SetExpr::Values(values) = other {
@@ -403,7 +412,12 @@ impl VisitorMut for Prepare {
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Error> {
-        flow(unsupported::in_table(table))
+        if let ast::TableFactor::NestedJoin { table_with_joins, .. } = table {
+            flow(asof::mark_in_joins(table_with_joins))?;
+        }
+        flow(unsupported::in_table(table))?;
+        pivot::name_columns(table);
+        flow(shorthand::spell_out_series(table))
     }
 
     /// Only now is it known to be shallow enough to walk.
@@ -434,6 +448,7 @@ impl VisitorMut for Prepare {
                     flow(scopes::write_out_aliases(select))?;
                     using::qualify_merged(select, order.as_deref_mut());
                     flow(using::require_plain_merged(select, order.as_deref()))?;
+                    flow(asof::spell_out_using(select, order.as_deref_mut()))?;
                     flow(using::keep_all_columns(select, &mut self.merging, self.depth > 0))?;
                     marks::tell_apart(select, order.as_deref_mut());
                     flow(lookalikes::tell_apart(select, order.as_deref()))?;
@@ -471,13 +486,15 @@ fn has_exponent(literal: &ast::ValueWithSpan) -> bool {
     matches!(&literal.value, Value::Number(digits, _) if digits.contains(['e', 'E']))
 }
 
-/// Whether DataFusion rewrites it to something that repeats an operand.
-fn doubles(expr: &Expr) -> bool {
+/// How often its operands are doubled once it is rewritten.
+fn doublings(expr: &Expr) -> usize {
     match expr {
-        Expr::Function(call) => {
-            ["coalesce", "ifnull", "nvl"].contains(&call.name.to_string().to_lowercase().as_str())
-        }
-        other => matches!(other, Expr::Between { .. } | Expr::InList { .. }),
+        Expr::Function(call) => match call.name.to_string().to_lowercase().as_str() {
+            "coalesce" | "ifnull" | "nvl" => 1,
+            "width_bucket" => 4,
+            other => shorthand::order_of_pick(other).is_some().into(),
+        },
+        other => matches!(other, Expr::Between { .. } | Expr::InList { .. }).into(),
     }
 }
 

@@ -8,22 +8,23 @@ use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::Snapshot;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::LogicalType;
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{not_impl_err, plan_err};
 use datafusion::error::Result as Planned;
-use datafusion::logical_expr::{Distinct, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
 use super::sieves::{Moved, is_risked_for_estimates};
 use super::{
-    ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, rules, unions, unknowns,
+    ahead, asof, barrier, bulk, constant_keys, correlated, distinct_on, duplicates, errors, grouping, once,
+    order, rules, unions, unknowns,
 };
-use crate::{Input, Reference, TimeKind, dialect, instants, parse};
+use crate::{Input, Reference, TimeKind, dialect, instants, parse, qualified};
 
 /// A query whose names and types are settled, ready for either path.
 pub struct Typed<'a> {
@@ -66,10 +67,10 @@ impl<'a> Typed<'a> {
     /// With no subquery that could fail asked before the joins of its FROM. `None` unless one would be, and may have
     /// caused the error with this code. Arithmetic fails in many places, and this plan may list all of a hot key's pairs,
     /// so only the subject of a NOT IN is suspected of that.
-    pub fn cautiously_optimized(&self, code: &str) -> Result<Option<LogicalPlan>> {
+    pub fn cautiously_optimized(&self, code: Code) -> Result<Option<LogicalPlan>> {
         let logical = self.optimized(&rules::all(Moved::Safe), 3)?;
         let differs = is_risked_for_estimates(&logical, code)
-            || code == "bad_value" && logical != self.fully_optimized()?;
+            || code == Code::BadValue && logical != self.fully_optimized()?;
         Ok(differs.then_some(logical))
     }
 
@@ -77,8 +78,10 @@ impl<'a> Typed<'a> {
     pub fn runnable(&self, optimized: LogicalPlan) -> Result<LogicalPlan> {
         order::require_kept(&self.logical, &optimized)?;
         correlated::require_joined(&self.logical, &optimized)?;
-        dialect::keep_signs_of_keys(optimized)
+        asof::spell_out(optimized)
+            .and_then(dialect::keep_signs_of_keys)
             .and_then(duplicates::drop_in_subqueries)
+            .and_then(constant_keys::lift)
             .and_then(dialect::mend_floats_in)
             .and_then(ahead::sort_keys)
             .map_err(|error| errors::of_planner(error, self.sql))
@@ -122,6 +125,8 @@ impl<'a> Typed<'a> {
         let context = OptimizerContext::new_with_config_options(LIBRARY.options.clone())
             .with_max_passes(passes)
             .with_query_execution_start_time(self.began);
+        let for_asof = asof::is_in(&self.logical).then(|| rules::keeping_outer_joins(rules));
+        let rules = for_asof.as_ref().unwrap_or(rules);
         barrier::apart(self.logical.clone(), &|part| rules.optimize(part, &context, |_, _| ()))
             .map_err(|error| errors::of_planner(error, self.sql))
     }
@@ -129,7 +134,7 @@ impl<'a> Typed<'a> {
 
 /// With its parameters in their places, and nothing rewritten.
 pub(crate) fn plan_as_written(sql: &str, snapshot: &Snapshot) -> Result<LogicalPlan> {
-    let ast::Statement::Query(query) = parse::parse(sql)? else {
+    let ast::Statement::Query(query) = parse::prepared(qualified(parse::as_written(sql)?, snapshot)?)? else {
         return Err(Error::bug("only a query has a plan"));
     };
     Ok(as_written(query, snapshot)?)
@@ -148,7 +153,7 @@ fn as_written(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPla
 }
 
 fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan, Vec<Marks>)> {
-    let plan = as_written(query, snapshot)?;
+    let plan = distinct_on::spell_out(as_written(query, snapshot)?)?;
     let plan = dialect::write_out_zone(plan, snapshot.clock().zone.as_deref())?;
     let fields = plan.schema().fields();
     let kinds = match fields.iter().any(|it| it.data_type().is_temporal()) {
@@ -156,7 +161,7 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan,
         false => vec![TimeKind::Local; fields.len()],
     };
     let mut marks = vec![Marks::new(); fields.len()];
-    let plan = once::tell_draws_apart(plan)?;
+    let plan = once::tell_draws_apart(asof::settle(plan)?)?;
     let plan = order::settle(grouping::compute_keys_first(plan)?)?;
     let mut plan = ahead::operands(plan)?;
     for (marks, logical) in marks.iter_mut().zip(dialect::follow_numbers(&mut plan)?) {
@@ -166,9 +171,6 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan,
     // That has copied subqueries.
     bulk::check(&plan)?;
     plan.apply_with_subqueries(|node| {
-        if matches!(node, LogicalPlan::Distinct(Distinct::On(_))) {
-            return plan_err!("DISTINCT ON is not supported; filter on ROW_NUMBER() instead");
-        }
         if let LogicalPlan::Window(window) = node
             && window.window_expr.iter().any(dialect::lists_text)
         {
@@ -178,6 +180,7 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<(LogicalPlan,
     })?;
     let plan = dialect::mend_frames(dialect::adapt(plan)?)?;
     let plan = LIBRARY.analyzer.execute_and_check(plan, &LIBRARY.options, |_, _| ())?;
+    let plan = dialect::order_tuples(plan)?;
     for ((marks, kind), field) in marks.iter_mut().zip(kinds).zip(plan.schema().fields()) {
         marks.extend(kind.marks().into_iter().filter(|_| instants::has_times(field.data_type())));
     }

@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     Expr, ObjectName, Query, SetExpr, SetOperator, SetQuantifier, Visit, Visitor,
 };
@@ -19,7 +19,8 @@ use crate::normalize;
 pub fn admit(query: &mut Query) -> Result<()> {
     for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
         let name = normalize(&cte.alias.name);
-        let refuse = |what: &str| Err(Error::user("unsupported", format!("the recursive CTE {name} {what}")));
+        let refuse =
+            |what: &str| Err(Error::user(Code::Unsupported, format!("the recursive CTE {name} {what}")));
         let (mut inner, mut has_clauses) = (&*cte.query, false);
         loop {
             let Query { with, order_by, limit_clause, fetch, .. } = inner;

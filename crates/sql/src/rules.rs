@@ -42,6 +42,7 @@ const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::st
 const NAME_KEYS: Rule = Rule("name_keys", None, |plan, _| correlated::name_keys(plan));
 const KEEP_UNKNOWNS: Rule =
     Rule("keep_unknowns", Some(ApplyOrder::BottomUp), |plan, _| unknowns::keep_for_join(plan));
+const JOIN_MARKS: Rule = Rule("join_marks", Some(ApplyOrder::TopDown), marks::join);
 
 /// The few that the online path needs.
 pub fn online() -> Optimizer {
@@ -51,11 +52,16 @@ pub fn online() -> Optimizer {
         Arc::new(NAME_KEYS),
         Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),
+        Arc::new(JOIN_MARKS),
         Arc::new(EliminateOuterJoin::new()),
     ])
 }
 
 pub fn all(moved: Moved) -> Optimizer {
+    let push_down = match moved {
+        Moved::All => |plan, _: &dyn OptimizerConfig| filters::push_down(plan, Moved::All),
+        Moved::Safe => |plan, _: &dyn OptimizerConfig| filters::push_down(plan, Moved::Safe),
+    };
     let lower_sieves = match moved {
         Moved::All => |plan, _: &dyn OptimizerConfig| sieves::lower(plan, Moved::All),
         Moved::Safe => |plan, _: &dyn OptimizerConfig| sieves::lower(plan, Moved::Safe),
@@ -69,11 +75,11 @@ pub fn all(moved: Moved) -> Optimizer {
         Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(Rule("join_values", Some(ApplyOrder::TopDown), totals::join)),
-        Arc::new(Rule("join_marks", Some(ApplyOrder::TopDown), marks::join)),
+        Arc::new(JOIN_MARKS),
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),
         Arc::new(EliminateOuterJoin::new()),
-        Arc::new(Rule("push_down_filters", None, |plan, _| filters::push_down(plan))),
+        Arc::new(Rule("push_down_filters", None, push_down)),
         // A subquery in an ON has only now become a filter.
         Arc::new(KEEP_UNKNOWNS),
         Arc::new(DecorrelatePredicateSubquery::new()),
@@ -84,6 +90,12 @@ pub fn all(moved: Moved) -> Optimizer {
         Arc::new(Rule("group_by_distinct_values", Some(ApplyOrder::TopDown), group_by_distinct_values)),
         Arc::new(Rule("drop_unused_columns", None, drop_unused_columns)),
     ])
+}
+
+/// For a plan with an [ASOF JOIN](crate::asof), which must stay a left join.
+pub fn keeping_outer_joins(rules: &Optimizer) -> Optimizer {
+    let kept = rules.rules.iter().filter(|rule| rule.name() != EliminateOuterJoin::new().name());
+    Optimizer::with_rules(kept.cloned().collect())
 }
 
 /// Makes the distinct values of an aggregate a key of a grouping below it. For a count by groups that takes twice the CPU of
@@ -206,7 +218,7 @@ pub struct KeylessTables {
 impl RelationPlanner for KeylessTables {
     fn plan_relation(
         &self,
-        table: TableFactor,
+        mut table: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
         if self.is_asking.fetch_not(Relaxed) {
@@ -214,6 +226,7 @@ impl RelationPlanner for KeylessTables {
         }
         let place = self.stars.lock().place_of(&table);
         let may_merge = self.stars.lock().has_merges && !matches!(table, TableFactor::NestedJoin { .. });
+        crate::versions::name_version(&mut table)?;
         let plan = context.plan(table)?;
         let plan = if may_merge { using::hide_merges(plan)? } else { plan };
         let width = plan.schema().fields().len();

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference, plan_err};
 use datafusion::error::Result as Planned;
@@ -16,7 +16,7 @@ use datafusion::logical_expr::utils::find_out_reference_exprs;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, Ident, NamedWindowExpr, OrderBy, Query, Select, SelectItem, Statement,
-    TableAlias, TableFactor, TableWithJoins, Value, Visit, VisitMut, Visitor, VisitorMut, WindowType,
+    TableAlias, TableFactor, TableWithJoins, Value, Visit, Visitor, WindowType,
 };
 use itertools::Itertools;
 
@@ -26,7 +26,7 @@ use super::library::LIBRARY;
 use super::times::unnested;
 use super::using::merged_by;
 use crate::normalize;
-use crate::visit::visit_expressions_mut;
+use crate::visit::{Turn, visit_expressions_mut, visit_own_expressions};
 
 /// What the names of [`name_subqueries`] begin with.
 const UNNAMED: &str = "unnamed_subquery_";
@@ -81,9 +81,30 @@ pub fn write_out_aliases(select: &mut Select) -> Result<()> {
         SelectItem::ExprWithAlias { expr, alias } => Some((normalize(alias), expr)),
         _ => None,
     });
-    let aliases = aliased.filter(|(name, _)| !keys.iter().any(|key| is_column(key, name))).collect();
-    let visit = VisitMut::visit(having, &mut Aliases { aliases, keys, places: Vec::new(), subqueries: 0 });
-    visit.break_value().map_or(Ok(()), Err)
+    let aliases = aliased.filter(|(name, _)| !keys.iter().any(|key| is_column(key, name))).collect_vec();
+    // One place for each expression that the visit is in.
+    let (mut places, mut ambiguous) = (Vec::new(), None);
+    visit_own_expressions(having, |expr, turn| {
+        if turn == Turn::Before {
+            places.push(match places.last().copied().unwrap_or(Place::Alias) {
+                _ if is_aggregate(expr) => Place::Column,
+                Place::Alias if keys.contains(&&*expr) => Place::Ambiguous,
+                outer => outer,
+            });
+        } else if let (Some(place), Expr::Identifier(name)) = (places.pop(), &*expr) {
+            match (place, aliases.iter().find(|it| it.0 == normalize(name))) {
+                (Place::Alias, Some((_, meant))) => *expr = Expr::Nested(Box::new((*meant).clone())),
+                (Place::Ambiguous, Some(_)) => _ = ambiguous.get_or_insert(name.clone()),
+                _ => {}
+            }
+        }
+    });
+    let Some(name) = ambiguous else { return Ok(()) };
+    let advice = "write the alias by itself, or choose another";
+    Err(Error::user(
+        Code::Unsupported,
+        format!("in this HAVING, {name} is both a column and an alias; {advice}"),
+    ))
 }
 
 /// With what each place or alias among them may stand for.
@@ -106,14 +127,6 @@ fn keys_of<'a>(group_by: &'a GroupByExpr, selected: &'a [SelectItem]) -> Option<
     Some(written.flat_map(meant).map(unnested).collect())
 }
 
-struct Aliases<'a> {
-    aliases: Vec<(String, &'a Expr)>,
-    keys: Vec<&'a Expr>,
-    /// One for each expression that the visit is in.
-    places: Vec<Place>,
-    subqueries: usize,
-}
-
 /// What a name that is both an alias and a column means in a part of a HAVING.
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
@@ -123,51 +136,19 @@ enum Place {
     Ambiguous,
 }
 
-impl VisitorMut for Aliases<'_> {
-    type Break = Error;
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
-        self.subqueries += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
-        self.subqueries -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        let outer = self.places.last().copied().unwrap_or(Place::Alias);
-        self.places.push(match outer {
-            _ if self.subqueries > 0 || is_aggregate(expr) => Place::Column,
-            Place::Alias if self.keys.contains(&&*expr) => Place::Ambiguous,
-            _ => outer,
-        });
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        let (Some(place), Expr::Identifier(name)) = (self.places.pop(), &*expr) else {
-            return ControlFlow::Continue(());
-        };
-        match (place, self.aliases.iter().find(|it| it.0 == normalize(name))) {
-            (Place::Alias, Some((_, meant))) => *expr = Expr::Nested(Box::new((*meant).clone())),
-            (Place::Ambiguous, Some(_)) => {
-                let advice = "write the alias by itself, or choose another";
-                let message = format!("in this HAVING, {name} is both a column and an alias; {advice}");
-                return ControlFlow::Break(Error::user("unsupported", message));
-            }
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    }
-}
-
 /// What an ORDER BY aggregates is a column before it is an alias, as in `SUM(w) AS w .. ORDER BY MAX(w)`. Only the planner knows
 /// which table has it, so each such name is marked for [`ColumnsFirst`].
 pub fn aggregate_no_aliases(select: &Select, order: Option<&mut OrderBy>) {
     let Some(order) = order else { return };
-    _ = VisitMut::visit(order, &mut Aggregated { aliases: aliases_of(select), aggregates: 0, subqueries: 0 });
+    let (aliases, mut aggregates) = (aliases_of(select), 0);
+    visit_own_expressions(order, |expr, turn| match (turn, &*expr) {
+        (Turn::Before, _) => aggregates += usize::from(is_aggregate(expr)),
+        (Turn::After, Expr::Identifier(name)) if aggregates > 0 && aliases.contains(&normalize(name)) => {
+            let (op, right) = (BinaryOperator::Custom(AS_COLUMN.into()), Expr::value(Value::Null).into());
+            *expr = Expr::BinaryOp { left: expr.clone().into(), op, right };
+        }
+        (Turn::After, _) => aggregates -= usize::from(is_aggregate(expr)),
+    });
 }
 
 fn aliases_of(select: &Select) -> HashSet<String> {
@@ -176,43 +157,6 @@ fn aliases_of(select: &Select) -> HashSet<String> {
         _ => None,
     });
     aliases.collect()
-}
-
-struct Aggregated {
-    aliases: HashSet<String>,
-    aggregates: usize,
-    subqueries: usize,
-}
-
-impl VisitorMut for Aggregated {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        self.aggregates += usize::from(is_aggregate(expr));
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        self.aggregates -= usize::from(is_aggregate(expr));
-        if self.aggregates > 0
-            && self.subqueries == 0
-            && matches!(expr, Expr::Identifier(name) if self.aliases.contains(&normalize(name)))
-        {
-            let (op, right) = (BinaryOperator::Custom(AS_COLUMN.into()), Expr::value(Value::Null).into());
-            *expr = Expr::BinaryOp { left: expr.clone().into(), op, right };
-        }
-        ControlFlow::Continue(())
-    }
 }
 
 /// Gives a name that is marked with [`AS_COLUMN`] its table, if just one has such a column.
@@ -230,7 +174,7 @@ impl ExprPlanner for ColumnsFirst {
     }
 }
 
-fn is_aggregate(expr: &Expr) -> bool {
+pub fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.over.is_none()
         && LIBRARY.is_aggregate(call.name.to_string().to_lowercase().trim_matches('"')))
 }
@@ -244,7 +188,7 @@ fn is_column(expr: &Expr, name: &str) -> bool {
 }
 
 /// Whether any part of it is so, outside its subqueries.
-fn has_own(expr: &Expr, is_so: impl FnMut(&Expr) -> bool) -> bool {
+pub fn has_own(expr: &Expr, is_so: impl FnMut(&Expr) -> bool) -> bool {
     struct Finder<F>(F, usize);
     impl<F: FnMut(&Expr) -> bool> Visitor for Finder<F> {
         type Break = ();

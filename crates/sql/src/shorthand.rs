@@ -2,16 +2,18 @@
 
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
+use datafusion::logical_expr::ScalarUDFImpl;
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, ObjectName, Value,
+    FunctionArguments, Ident, ObjectName, TableAlias, TableFactor, Value,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::instants::BOUNDARIES;
 use super::library::LIBRARY;
+use crate::dialect::Series;
 use crate::visit::visit_expressions_mut;
 
 const RENAMED: [(&str, &str); 10] = [
@@ -86,17 +88,24 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
     let known = RENAMED.iter().find(|(theirs, _)| *theirs == name).map(|(_, known)| known);
     let is_scalar = || {
         LIBRARY.is_scalar(known.copied().unwrap_or(name.trim_matches('"')))
-            || name == "strftime"
+            || ["strftime", "width_bucket"].contains(&name.as_str())
             || arguments(call).is_some_and(|args| template(&name, &args).is_some())
     };
     // They would be ignored.
     if has_clauses(call) && is_scalar() {
         let clauses = "OVER, FILTER, DISTINCT, ORDER BY or IGNORE NULLS";
         let message = format!("{name} is no aggregate or window function, and takes no {clauses}");
-        return Err(Error::user("bad_sql", message));
+        return Err(Error::user(Code::BadSql, message));
     }
     if let Some(known) = known {
         call.name = ObjectName::from(vec![Ident::new(*known)]);
+    } else if let Some(order) = order_of_pick(&name) {
+        let usage =
+            format!("{name} takes a value and an order, as in {name}(price, day), and no clause but FILTER");
+        *expr = first_in_order(call, order).ok_or_else(|| Error::user(Code::BadSql, usage))?;
+    } else if name == "width_bucket" {
+        let usage = "width_bucket takes a number, two bounds that differ, and a positive constant for the number of buckets";
+        *expr = width_bucket(call).ok_or_else(|| Error::user(Code::BadSql, usage))?;
     } else if ["strftime", "to_char", "date_format"].contains(&name.as_str())
         && let Some([time, pattern]) = arguments(call).as_deref()
     {
@@ -109,7 +118,7 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
             Some(pattern) => in_chrono(&pattern)?,
             None => {
                 return Err(Error::user(
-                    "unsupported",
+                    Code::Unsupported,
                     format!("{name} takes a time, and then a format in quotes"),
                 ));
             }
@@ -135,6 +144,56 @@ fn keep_start_of_right(expr: &mut Expr) {
     {
         call_on(start, "greatest", Some(Expr::value(Value::Number("1".into(), false))));
     }
+}
+
+/// The order in which `arg_max` or one of its kind takes the first row.
+pub fn order_of_pick(function: &str) -> Option<&'static str> {
+    match function {
+        "arg_max" | "argmax" | "max_by" => Some("DESC"),
+        "arg_min" | "argmin" | "min_by" => Some("ASC"),
+        _ => None,
+    }
+}
+
+/// As in DuckDB, it passes over a row in which either argument is NULL.
+fn first_in_order(call: &mut Function, order: &str) -> Option<Expr> {
+    let filter = call.filter.take().map_or(Expr::value(Value::Boolean(true)), |filter| *filter);
+    let [value, key] =
+        arguments(call).filter(|_| !has_clauses(call) && call.within_group.is_empty())?.try_into().ok()?;
+    let rows = "FILTER (WHERE (($1) IS NOT NULL) AND (($2) IS NOT NULL) AND ($3))";
+    fill(&format!("first_value($1 ORDER BY ($2) {order}) {rows}"), &[value, key, &filter])
+}
+
+/// As in PostgreSQL. The remainder is taken off before dividing, so that a decimal on a boundary is not rounded below it.
+fn width_bucket(call: &Function) -> Option<Expr> {
+    let [value, low, high, count] = arguments(call)?.try_into().ok()?;
+    let count = text_of(count).unwrap_or_else(|| count.to_string()).parse::<i32>().ok();
+    let count = count.filter(|count| (1..i32::MAX).contains(count) && low != high)?;
+    let (offset, width) = ("(($1) - ($2))", "NULLIF(($3) - ($2), 0)");
+    let scaled = format!("({offset} * CAST({count} AS BIGINT))");
+    let bucket = format!(
+        "CAST(CASE WHEN {offset} / {width} < 0 THEN 0 WHEN {offset} / {width} >= 1 THEN {count} + 1 \
+         ELSE ({scaled} - {scaled} % {width}) / {width} + 1 END AS INTEGER)"
+    );
+    fill(&bucket, &[value, low, high])
+}
+
+/// `generate_series(..)` or `range(..)` in a FROM, as a subquery.
+pub fn spell_out_series(table: &mut TableFactor) -> Result<()> {
+    let TableFactor::Table { name, alias, args: Some(args), .. } = table else { return Ok(()) };
+    let name = name.to_string().to_lowercase();
+    let Some(series) = Series::of_table_function(&name) else { return Ok(()) };
+    let rows = unnamed(&args.args).and_then(|args| {
+        let all = ["0, $1, 1", "$1, $2, 1", "$1, $2, $3"].get(args.len().checked_sub(1)?)?;
+        fill(&format!("(SELECT unnest({}({all})) AS \"{name}\")", series.name()), &args)
+    });
+    let Some(Expr::Subquery(subquery)) = rows else {
+        return Err(Error::user(Code::BadSql, format!("{name} takes a start, an end and a step")));
+    };
+    let own = TableAlias { explicit: true, name: Ident::new(name), columns: Vec::new(), at: None };
+    *table =
+        TableFactor::Derived { lateral: false, subquery, alias: alias.take().or(Some(own)), sample: None };
+    Ok(())
 }
 
 fn has_clauses(call: &Function) -> bool {
@@ -171,7 +230,7 @@ fn in_chrono(pattern: &str) -> Result<String> {
             Some(same) if "aAwudbhBmyYGHIpMSjUWVXT%".contains(same) => ours.push(same),
             other => {
                 let message = format!("%{} is not supported in a format", other.unwrap_or(' '));
-                return Err(Error::user("unsupported", message));
+                return Err(Error::user(Code::Unsupported, message));
             }
         }
     }
@@ -222,7 +281,7 @@ fn translated(mut pattern: &str) -> Result<String> {
             pattern = &pattern[1..];
         } else {
             return Err(Error::user(
-                "unsupported",
+                Code::Unsupported,
                 format!("to_char has no pattern {pattern}; try strftime"),
             ));
         }
@@ -275,7 +334,11 @@ fn is_in_iso(text: &Expr, pattern: &Expr, known: &[(&str, &str)]) -> bool {
 
 pub fn arguments(call: &Function) -> Option<Vec<&Expr>> {
     let FunctionArguments::List(list) = &call.args else { return None };
-    let each = list.args.iter().map(|arg| match arg {
+    unnamed(&list.args)
+}
+
+fn unnamed(args: &[FunctionArg]) -> Option<Vec<&Expr>> {
+    let each = args.iter().map(|arg| match arg {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,
     });

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 
 use ballpark_catalog::{Nulls, Repeats};
+use ballpark_error::Code;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Projection};
@@ -86,12 +87,12 @@ fn lowered(sieve: &Join, moved: Moved) -> Result<Option<LogicalPlan>> {
 
 /// Whether it has a NOT IN above a hot join, of something that could fail with this code. Only a query with estimates asks
 /// that before the join.
-pub fn is_risked_for_estimates(plan: &LogicalPlan, code: &str) -> bool {
+pub fn is_risked_for_estimates(plan: &LogicalPlan, code: Code) -> bool {
     let is_hot_join = |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::Join(it) if is_hot(it)));
     let fails = |part: &Expr| {
         let divides = matches!(Kernel::called_by(part), Some((Kernel::Quotient, _)))
             || matches!(part, Expr::BinaryExpr(it) if it.op == Operator::Modulo);
-        Ok(if code == "division_by_zero" { divides } else { may_fail(part) })
+        Ok(if code == Code::DivisionByZero { divides } else { may_fail(part) })
     };
     let look = |step: &LogicalPlan| {
         let is_risked = matches!(step, LogicalPlan::Join(it) if it.null_aware

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::common::{DFSchema, Result};
 use datafusion::sql::sqlparser::ast::{
     Select, SelectItem, SelectItemQualifiedWildcardKind, Spanned, Statement, TableFactor, TableWithJoins,
@@ -53,7 +53,7 @@ impl Stars {
         let message = format!(
             "REPLACE names {name}, which is no column of its *; a name with capitals needs double quotes"
         );
-        Err(Error::user("unknown_column", message).into())
+        Err(Error::user(Code::UnknownColumn, message).into())
     }
 
     pub fn add(&mut self, place: Span, item: &DFSchema) -> Result<()> {
@@ -77,7 +77,7 @@ impl Stars {
             }
             _ => return Ok(()),
         };
-        Err(Error::user("too_large", message).into())
+        Err(Error::user(Code::TooLarge, message).into())
     }
 }
 

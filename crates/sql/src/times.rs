@@ -1,6 +1,6 @@
 //! Zones, precisions and intervals, as they are written. A plan no longer shows them.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
@@ -104,5 +104,5 @@ pub fn unnested(expr: &Expr) -> &Expr {
 }
 
 fn refuse(message: &str) -> Result<()> {
-    Err(Error::user("unsupported", message))
+    Err(Error::user(Code::Unsupported, message))
 }

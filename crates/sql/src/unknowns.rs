@@ -14,7 +14,7 @@ use datafusion::functions::core::expr_fn::nullif;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Subquery,
+    BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Subquery,
     binary_expr, lit, when,
 };
 use itertools::Itertools;
@@ -182,8 +182,40 @@ fn deciding_rows(compared: &SetComparison, given: &[DFSchemaRef]) -> Result<Arc<
     extremes.iter().map(extreme).reduce(both).map_or_else(|| Ok(rows.clone()), |few| few.map(Arc::new))
 }
 
+/// The operands of which it matters only whether they are true.
+pub fn tests_of(expr: &mut Expr) -> Vec<&mut Expr> {
+    let tests = match expr {
+        Expr::IsTrue(test) => vec![&mut **test],
+        Expr::Case(case) if case.expr.is_none() => {
+            case.when_then_expr.iter_mut().map(|it| &mut *it.0).collect()
+        }
+        Expr::AggregateFunction(call) => call.params.filter.as_deref_mut().into_iter().collect(),
+        _ => Vec::new(),
+    };
+    tests.into_iter().map(unlabelled).collect()
+}
+
+fn unlabelled(test: &mut Expr) -> &mut Expr {
+    match (matches!(Kernel::called_by(test), Some((Kernel::Labelled, _))), test) {
+        (true, Expr::ScalarFunction(call)) => &mut call.args[0],
+        (_, other) => other,
+    }
+}
+
+/// Where NULL is as good as false, an IN that has been spelled out needs neither of the subqueries that tell them apart.
+fn drop_unknown(test: &mut Expr) {
+    if let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(otherwise) }) = test
+        && let [(is_found, yes), (_, unknown)] = &mut when_then_expr[..]
+        && matches!(**is_found, Expr::InSubquery(_))
+        && [&**yes, &**unknown, &**otherwise] == [&lit(true), &lit(ScalarValue::Boolean(None)), &lit(false)]
+    {
+        *test = std::mem::take(&mut **is_found);
+    }
+}
+
 fn value(expr: Expr, given: &[DFSchemaRef]) -> Result<Expr> {
-    expr.transform_up(|part| {
+    expr.transform_up(|mut part| {
+        tests_of(&mut part).into_iter().for_each(drop_unknown);
         // `x > ALL (..)` becomes an EXISTS, in which `x` would be taken for the subquery's column of that name.
         if let Expr::SetComparison(mut compared) = part {
             keep_draw(&mut compared.subquery.subquery)?;

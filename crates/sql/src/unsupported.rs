@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinConstraint,
@@ -27,7 +27,7 @@ pub fn in_query(query: &Query) -> Result<()> {
             SetExpr::SetOperation { op, set_quantifier: SetQuantifier::All, .. }
                 if *op != SetOperator::Union =>
             {
-                return Err(Error::user("unsupported", format!("{op} ALL is not supported")));
+                return Err(Error::user(Code::Unsupported, format!("{op} ALL is not supported")));
             }
             SetExpr::SetOperation { left, right, .. } => bodies.extend([&**left, right]),
             SetExpr::Select(select)
@@ -35,7 +35,7 @@ pub fn in_query(query: &Query) -> Result<()> {
             {
                 let advice = "join with ON, and name the column as COALESCE(a.key, b.key)";
                 let message = format!("this join cannot merge the columns that it joins by; {advice}");
-                return Err(Error::user("unsupported", message));
+                return Err(Error::user(Code::Unsupported, message));
             }
             SetExpr::Select(select) => {
                 select.from.iter().try_for_each(in_joins)?;
@@ -60,7 +60,7 @@ fn in_joins(from: &TableWithJoins) -> Result<()> {
             && *by == JoinConstraint::None
         {
             return Err(Error::user(
-                "unsupported",
+                Code::Unsupported,
                 "a JOIN needs ON or USING; for all pairs, write CROSS JOIN",
             ));
         }
@@ -72,7 +72,7 @@ fn in_joins(from: &TableWithJoins) -> Result<()> {
 fn in_window(window: &WindowSpec) -> Result<()> {
     let Some(name) = &window.window_name else { return Ok(()) };
     let message = format!("a window cannot build on another; write OVER {name}, or repeat its clauses");
-    Err(Error::user("unsupported", message))
+    Err(Error::user(Code::Unsupported, message))
 }
 
 /// Of one expression, but not of those inside it.
@@ -84,7 +84,7 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
         && matches!(**value, Expr::Tuple(_) | Expr::Struct { .. })
     {
         return Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             "only tuples of columns and constants have an order, and no BETWEEN",
         ));
     }
@@ -95,14 +95,14 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
         && arguments(call).is_none()
     {
         let message = "DISTINCT takes no *; count the rows of a SELECT DISTINCT instead";
-        return Err(Error::user("unsupported", message));
+        return Err(Error::user(Code::Unsupported, message));
     }
     // It would keep the state of one kind of aggregate in the columns of another.
     if call.name.to_string().eq_ignore_ascii_case("bit_xor")
         && matches!(&call.args, FunctionArguments::List(list) if list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
     {
         return Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             "BIT_XOR takes no DISTINCT; select the distinct values in a subquery",
         ));
     }
@@ -113,13 +113,13 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
         let name = call.name.to_string().to_lowercase().replace('"', "");
         if name == "any_value" {
             let message = "ANY_VALUE takes no ORDER BY; filter on ROW_NUMBER() instead";
-            return Err(Error::user("unsupported", message));
+            return Err(Error::user(Code::Unsupported, message));
         }
         // It would take the order for the value.
         if ["quantile", "percentile", "median"].iter().any(|family| name.starts_with(family)) {
             let message =
                 "a percentile takes its order as in PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY price)";
-            return Err(Error::user("unsupported", message));
+            return Err(Error::user(Code::Unsupported, message));
         }
     }
     match &call.over {
@@ -230,7 +230,7 @@ pub fn in_select(select: &Select) -> Result<()> {
         (select.prewhere.is_some(), "PREWHERE"),
     ];
     if let Some((_, clause)) = ignored.iter().find(|(is_there, _)| *is_there) {
-        return Err(Error::user("unsupported", format!("{clause} is not supported")));
+        return Err(Error::user(Code::Unsupported, format!("{clause} is not supported")));
     }
     // It would count the rows that have no partner too.
     let is_of_table =
@@ -248,7 +248,7 @@ pub fn in_select(select: &Select) -> Result<()> {
         && visit_expressions(select, counts_table).is_break()
     {
         return Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             "over an outer join, count the key, as in COUNT(b.id), and not b.*",
         ));
     }
@@ -261,7 +261,7 @@ pub fn in_select(select: &Select) -> Result<()> {
             })
         {
             return Err(Error::user(
-                "unsupported",
+                Code::Unsupported,
                 "write the names in REPLACE in lower case, or in double quotes",
             ));
         }
@@ -275,19 +275,25 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
         TableFactor::NestedJoin { table_with_joins, alias: Some(_) }
             if !merged_by(std::slice::from_ref(table_with_joins)).is_empty() =>
         {
-            Err(Error::user("unsupported", "a USING or NATURAL join cannot be given a name; select from it"))
+            Err(Error::user(
+                Code::Unsupported,
+                "a USING or NATURAL join cannot be given a name; select from it",
+            ))
         }
         TableFactor::NestedJoin { table_with_joins, .. } => in_joins(table_with_joins),
         // It would ignore them.
         TableFactor::Table { with_ordinality, version, partitions, .. }
             if *with_ordinality || version.is_some() || !partitions.is_empty() =>
         {
-            Err(Error::user("unsupported", "a table takes no WITH ORDINALITY, version or PARTITION"))
+            Err(Error::user(Code::Unsupported, "a table takes no WITH ORDINALITY, version or PARTITION"))
         }
         // It would read the whole table.
-        TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => Err(
-            Error::user("unsupported", "TABLESAMPLE is not supported; ask about all rows, and stop early"),
-        ),
+        TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
+            Err(Error::user(
+                Code::Unsupported,
+                "TABLESAMPLE is not supported; ask about all rows, and stop early",
+            ))
+        }
         _ => Ok(()),
     }
 }

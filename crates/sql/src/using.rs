@@ -3,20 +3,20 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, Join, JoinConstraint, JoinOperator, ObjectName, OrderBy, OrderByKind, Query, Select,
-    SelectItem, SelectItemQualifiedWildcardKind, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    self, Expr, Ident, Join, JoinConstraint, JoinOperator, ObjectName, OrderBy, OrderByKind, Select,
+    SelectItem, SelectItemQualifiedWildcardKind, TableFactor, TableWithJoins,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 
 use crate::normalize;
-use crate::visit::visit_expressions;
+use crate::visit::{Turn, visit_expressions, visit_own_expressions};
 
 /// `*`.
 pub fn open_wildcard(select: &mut Select) {
@@ -62,18 +62,24 @@ pub fn qualify_merged(select: &mut Select, order: Option<&mut OrderBy>) {
     }
     let (Some(table), Some((first, later))) = (name_of(relation), joins.split_first_mut()) else { return };
     let Some(JoinConstraint::Using(merged)) = keeping_left(first) else { return };
-    let merged = merged.iter().filter_map(|name| name.0.last()?.as_ident()).collect();
-    let qualify = &mut Qualify { table, merged, subqueries: 0 };
-    later.iter_mut().for_each(|join| _ = join.visit(qualify));
-    _ = select.projection.visit(qualify);
-    _ = select.group_by.visit(qualify);
+    let merged = merged.iter().filter_map(|name| name.0.last()?.as_ident()).collect_vec();
+    let qualify = |expr: &mut Expr, turn| {
+        if let (Turn::After, Expr::Identifier(name)) = (turn, &*expr)
+            && merged.iter().any(|it| it.value.eq_ignore_ascii_case(&name.value))
+        {
+            *expr = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
+        }
+    };
+    later.iter_mut().for_each(|join| visit_own_expressions(join, qualify));
+    visit_own_expressions(&mut select.projection, qualify);
+    visit_own_expressions(&mut select.group_by, qualify);
     for condition in [&mut select.selection, &mut select.having, &mut select.qualify] {
-        _ = condition.visit(qualify);
+        visit_own_expressions(condition, qualify);
     }
     if let Some(OrderByKind::Expressions(keys)) = order.map(|by| &mut by.kind) {
         // A name by itself is that of a selected column.
         let computed = keys.iter_mut().filter(|by| !matches!(by.expr, Expr::Identifier(_)));
-        computed.for_each(|by| _ = by.visit(qualify));
+        computed.for_each(|by| visit_own_expressions(by, qualify));
     }
 }
 
@@ -119,7 +125,7 @@ pub fn require_plain_merged(select: &Select, order: Option<&OrderBy>) -> Result<
     let Some(name) = in_doubt else { return Ok(()) };
     let message =
         format!("{name} may be a column that is joined by, or one that is selected; name its table");
-    Err(Error::user("unsupported", message))
+    Err(Error::user(Code::Unsupported, message))
 }
 
 fn bare_names(part: &impl ast::Visit) -> Vec<String> {
@@ -163,7 +169,7 @@ pub fn keep_all_columns(select: &mut Select, merging: &mut HashSet<String>, is_i
     let items: Option<Vec<Vec<_>>> = select.projection.drain(..).map(opened).collect();
     let message =
         "the tables of this * have the names of others that are joined with USING; name the columns";
-    select.projection = items.ok_or_else(|| Error::user("unsupported", message))?.concat();
+    select.projection = items.ok_or_else(|| Error::user(Code::Unsupported, message))?.concat();
     Ok(())
 }
 
@@ -181,7 +187,7 @@ pub fn hide_merges(item: LogicalPlan) -> Planned<LogicalPlan> {
 }
 
 /// In their order, each with the join whose right side it is in.
-fn tables_of(from: &[TableWithJoins]) -> Vec<(&TableFactor, Option<&JoinOperator>)> {
+pub fn tables_of(from: &[TableWithJoins]) -> Vec<(&TableFactor, Option<&JoinOperator>)> {
     let mut tables = Vec::new();
     for TableWithJoins { relation, joins } in from {
         let joined = joins.iter().map(|join| (&join.relation, Some(&join.join_operator)));
@@ -196,35 +202,6 @@ fn tables_of(from: &[TableWithJoins]) -> Vec<(&TableFactor, Option<&JoinOperator
         }
     }
     tables
-}
-
-struct Qualify<'a> {
-    table: &'a Ident,
-    merged: Vec<&'a Ident>,
-    subqueries: usize,
-}
-
-impl VisitorMut for Qualify<'_> {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if let (Expr::Identifier(name), 0) = (&*expr, self.subqueries)
-            && self.merged.iter().any(|it| it.value.eq_ignore_ascii_case(&name.value))
-        {
-            *expr = Expr::CompoundIdentifier(vec![self.table.clone(), name.clone()]);
-        }
-        ControlFlow::Continue(())
-    }
 }
 
 pub fn name_of(table: &TableFactor) -> Option<&Ident> {
@@ -290,6 +267,9 @@ fn keeping_both(join: &Join) -> Option<&JoinConstraint> {
 }
 
 fn keeping_left(join: &Join) -> Option<&JoinConstraint> {
-    use JoinOperator::{Inner, Join, Left, LeftOuter};
-    if let Left(by) | LeftOuter(by) | Join(by) | Inner(by) = &join.join_operator { Some(by) } else { None }
+    use JoinOperator::{AsOf, Inner, Join, Left, LeftOuter};
+    match &join.join_operator {
+        Left(by) | LeftOuter(by) | Join(by) | Inner(by) | AsOf { constraint: by, .. } => Some(by),
+        _ => None,
+    }
 }

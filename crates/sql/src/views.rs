@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{PUBLIC, Snapshot, Table, View, staged_for};
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{PUBLIC, PUBLIC_SCHEMA, Snapshot, Table, View, staged_for, stored_name};
+use ballpark_error::{Code, Error, Result};
 use datafusion::common::TableReference;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
@@ -20,7 +20,7 @@ use itertools::Itertools;
 
 use super::library::Names;
 use super::{barrier, bulk, meaning, parse, rules};
-use crate::normalize;
+use crate::names::{normalize, parts_of, table_name};
 use crate::visit::visit_relations;
 
 const MOST_DEPTH: usize = 8;
@@ -83,7 +83,7 @@ impl Expansions {
         if self.depth >= MOST_DEPTH || self.uses.get() > MOST_USES {
             let limits = format!("{MOST_DEPTH} views one inside another, or {MOST_USES} in all");
             return Err(Error::user(
-                "too_large",
+                Code::TooLarge,
                 format!("the query has over {limits}; does {name} name itself?"),
             )
             .into());
@@ -132,7 +132,7 @@ impl Expansions {
             let why = "a name in it, or in a view under it, has come to mean another column";
             let view = if self.depth == 0 { format!("the view {name}") } else { "a view".into() };
             let message = format!("{view} shares nothing until an admin replaces it: {why}");
-            return Err(Error::user("forbidden", message).into());
+            return Err(Error::user(Code::Forbidden, message).into());
         }
         snapshot.require_unchanged_view(name, &views)?;
         Ok(Arc::new(Expanded(barrier::around(name, plan)?)))
@@ -166,7 +166,7 @@ impl Expansions {
             0 if view.sql.contains('*') => {
                 let message =
                     format!("{name} has none of the columns that the view was made with; replace the view");
-                return Err(Error::user("unknown_column", message).into());
+                return Err(Error::user(Code::UnknownColumn, message).into());
             }
             _ => {}
         }
@@ -217,7 +217,7 @@ pub fn grants_needed(query: &ast::Query, snapshot: &Snapshot) -> BTreeSet<String
         needed.extend(names.iter().filter(|it| has_changed || !view.lends(it, snapshot)).cloned());
         rest.extend(names);
     }
-    needed.retain(|name| snapshot.require_unused(name).is_err());
+    needed.retain(|name| snapshot.require_unused(name).is_err() || snapshot.has_dropped(name));
     needed
 }
 
@@ -233,9 +233,10 @@ fn relations_in(query: &ast::Query) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
     _ = visit_relations(query, |name| {
         let last = name.0.last().and_then(|part| part.as_ident());
-        names.extend(last.map(normalize));
+        let schema = parts_of(name).ok().and_then(|(schema, _)| schema).unwrap_or(PUBLIC_SCHEMA.into());
         // DataFusion folds only ASCII.
-        names.extend(last.filter(|it| it.quote_style.is_none()).map(|it| it.value.to_ascii_lowercase()));
+        let as_folded = last.filter(|it| it.quote_style.is_none()).map(|it| it.value.to_ascii_lowercase());
+        names.extend(last.map(normalize).iter().chain(&as_folded).map(|table| stored_name(&schema, table)));
         ControlFlow::<()>::Continue(())
     });
     names
@@ -289,8 +290,7 @@ impl ast::Visitor for TableSearch<'_> {
         let ast::TableFactor::Table { name, args: None, .. } = table else {
             return ControlFlow::Continue(());
         };
-        let is_it =
-            name.0.last().and_then(|part| part.as_ident()).is_some_and(|it| normalize(it) == self.name);
+        let is_it = table_name(name).is_ok_and(|it| it == self.name);
         if is_it && (self.hiding == 0 || name.0.len() > 1) {
             ControlFlow::Break(())
         } else {
@@ -305,7 +305,7 @@ pub fn require_changeable(name: &str, snapshot: &Snapshot) -> Result<()> {
     snapshot.views.get(name).map_or(Ok(()), |view| view.require_changeable(name, Some(who)))?;
     if !sharing_by(name, snapshot).is_empty() {
         let why = "a view of something that is closed to them reads it, so that takes the admin role";
-        return Err(Error::user("forbidden", format!("{who} may not decide what {name} is: {why}")));
+        return Err(Error::user(Code::Forbidden, format!("{who} may not decide what {name} is: {why}")));
     }
     Ok(())
 }
@@ -332,7 +332,7 @@ pub fn require_writable(name: &str, snapshot: &Snapshot) -> Result<()> {
     let advice = format!(
         "an admin can grant them that, or else close {name} to PUBLIC, grant it to them, and close the view to them"
     );
-    Err(Error::user("forbidden", format!("{who} may not change {name}: {why}; {advice}")))
+    Err(Error::user(Code::Forbidden, format!("{who} may not change {name}: {why}; {advice}")))
 }
 
 /// The views that read this name, however indirectly, and lend something that is closed to the viewer. With them come
@@ -355,7 +355,7 @@ fn sharing_by<'a>(name: &str, snapshot: &'a Snapshot) -> Vec<&'a str> {
     let lending = others.iter().filter(|(it, view, names)| {
         let is_closed =
             |name: &str| !snapshot.may_read(name) || is_away(name) && reads_a_table(&view.sql, name);
-        affected.contains(it) && names.iter().any(|name| is_closed(name) && view.lends(name, snapshot))
+        affected.contains(it) && names.iter().any(|name| is_closed(name) && view.would_lend(name, snapshot))
     });
     with_those_above(lending.map(|it| it.0).collect())
 }
@@ -374,7 +374,7 @@ pub fn require_same_bindings(table: &Table, columns: &SchemaRef, snapshot: &Snap
                 let view = if snapshot.may_read(name) { format!("the view {name}") } else { "a view".into() };
                 let advice = "replace or drop that first, and in it write each column with its table";
                 return Err(Error::user(
-                    "bad_sql",
+                    Code::BadSql,
                     format!("{view} would come to mean other columns; {advice}"),
                 ));
             }

@@ -8,7 +8,8 @@
 //! fails its checksums like any other damage, and is fetched again. One that is removed while it is mapped can
 //! still be read.
 //!
-//! What a full disk will not take is held in memory for a while, or else every task would fetch it again.
+//! The cache leaves half of the disk's reserve to loads and spills. What it then has no room for is held in memory for a while,
+//! or else every task would fetch it again.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -21,6 +22,7 @@ use ballpark_error::Result;
 use bytes::Bytes;
 use moka::policy::EvictionPolicy;
 
+use crate::disk::lack_for_cache;
 use crate::folder::{named, unless_missing};
 use crate::{Segment, SegmentId};
 
@@ -71,7 +73,9 @@ impl Cache {
             let file = File::open(self.path(id)).ok()?;
             _ = file.set_modified(SystemTime::now());
             let segment = Arc::new(named(id, Segment::map(&file)).inspect_err(|_| self.remove(id)).ok()?);
-            self.open.insert(id, segment.clone());
+            if !segment.contents().is_on_heap() {
+                self.open.insert(id, segment.clone());
+            }
             Some(segment)
         })
     }
@@ -97,11 +101,27 @@ impl Cache {
     }
 
     /// Fails if another worker was first, whose file is then the one that all map.
-    fn write(&self, id: SegmentId, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, id: SegmentId, bytes: &[u8]) -> Result<()> {
         fs::create_dir_all(&self.dir)?;
+        self.evict(lack_for_cache(&File::open(&self.dir)?, bytes.len() as u64)?)?;
         let mut draft = tempfile::NamedTempFile::with_suffix_in(SUFFIX, &self.dir)?;
         draft.write_all(bytes)?;
-        draft.persist_noclobber(self.path(id))?;
+        draft.persist_noclobber(self.path(id)).map_err(io::Error::from)?;
+        Ok(())
+    }
+
+    /// Frees so many bytes of the disk, the least recently used first. It fails, and removes nothing, if it has not so many.
+    fn evict(&self, mut bytes: u64) -> Result<()> {
+        let mut files = if bytes > 0 { self.files()? } else { Vec::new() };
+        if files.iter().map(|(_, size, _)| size).sum::<u64>() < bytes {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
+        while let Some((_, size, path)) = files.pop().filter(|_| bytes > 0) {
+            if let Some(id) = path.file_stem().and_then(|name| name.to_str()?.parse().ok()) {
+                self.remove(id);
+                bytes = bytes.saturating_sub(size);
+            }
+        }
         Ok(())
     }
 
@@ -132,8 +152,8 @@ impl Cache {
         _ = self.trim_to(0);
     }
 
-    fn trim_to(&self, capacity: u64) -> Result<()> {
-        self.open.run_pending_tasks();
+    /// For how long each has been unused, its size and its path, the most recently used first.
+    fn files(&self) -> Result<Vec<(Duration, u64, PathBuf)>> {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.dir)? {
             let entry = entry?;
@@ -146,8 +166,13 @@ impl Cache {
             }
         }
         files.sort_unstable();
+        Ok(files)
+    }
+
+    fn trim_to(&self, capacity: u64) -> Result<()> {
+        self.open.run_pending_tasks();
         let mut total = 0;
-        for (unused, bytes, path) in files {
+        for (unused, bytes, path) in self.files()? {
             total += bytes.max(LEAST_BYTES);
             if total > capacity || unused > UNUSED_FOR {
                 unless_missing(fs::remove_file(path))?;

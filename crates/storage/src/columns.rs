@@ -6,20 +6,25 @@
 
 use std::fmt;
 use std::ops::Deref;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bulk, ColumnStats, DistinctSketch, Span};
+use crate::{Bulk, ColumnMap, ColumnStats, DistinctSketch, Span};
+
+/// No record is so short.
+const HAS_MAP: u8 = 0;
+/// It ends the record of a column with no zero. Those of older segments never have it.
+const HAS_NO_ZERO: u8 = 1;
 
 /// As a slice it is unpacked whole, and stays so. That suits a worker, which has few segments and reads them often.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Columns {
-    /// For each column, a byte with its length, and a [`Packed`].
+    /// For each column, a byte with its length, and a [`Packed`]. A [`ColumnMap`] may come first, after [`HAS_MAP`].
     packed: Bytes,
     #[serde(skip)]
-    unpacked: OnceLock<Box<[ColumnStats]>>,
+    unpacked: OnceLock<Arc<[ColumnStats]>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,11 +62,49 @@ impl Columns {
 
     /// They would be most of a catalog, which needs only each table's together.
     pub fn without_sketches(&self) -> Self {
-        self.each().map(|stats| ColumnStats { sketch: DistinctSketch::default(), ..stats }).collect()
+        self.with_stats(self.each().map(|stats| ColumnStats { sketch: DistinctSketch::default(), ..stats }))
+    }
+
+    /// Other statistics of the same columns of the same segment.
+    pub fn with_stats(&self, stats: impl IntoIterator<Item = ColumnStats>) -> Self {
+        Self::mapped(self.map().as_ref(), stats)
+    }
+
+    /// Where the segment has these columns, unless they are just those of its file.
+    pub fn map(&self) -> Option<ColumnMap> {
+        self.split().0.map(|map| postcard::from_bytes(map).expect("the catalog has checked its bytes"))
+    }
+
+    pub fn has_map(&self) -> bool {
+        self.packed.first() == Some(&HAS_MAP)
+    }
+
+    pub(crate) fn mapped(map: Option<&ColumnMap>, stats: impl IntoIterator<Item = ColumnStats>) -> Self {
+        let (mut packed, mut room) = (Vec::new(), [0; u8::MAX as usize]);
+        if let Some(map) = map {
+            let map = postcard::to_stdvec(map).expect("a map can be written");
+            packed = postcard::to_stdvec(&(HAS_MAP, map)).expect("bytes can be written");
+        }
+        for stats in stats {
+            let ending = stats.has_no_zero.then_some(HAS_NO_ZERO);
+            let record = postcard::to_slice(&pack(stats), &mut room).expect("none takes over 220 bytes");
+            packed.push((record.len() + ending.as_slice().len()) as u8);
+            packed.extend_from_slice(record);
+            packed.extend(ending);
+        }
+        Self { packed: packed.into_boxed_slice().into(), unpacked: OnceLock::new() }
+    }
+
+    /// The bytes of its map, and those of its records.
+    fn split(&self) -> (Option<&[u8]>, &[u8]) {
+        match self.has_map().then(|| postcard::take_from_bytes(&self.packed[1..])) {
+            Some(Ok((map, records))) => (Some(map), records),
+            Some(Err(_)) | None => (None, &self.packed),
+        }
     }
 
     fn records(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.packed[..];
+        let mut rest = self.split().1;
         std::iter::from_fn(move || {
             let length = rest.split_off_first()?;
             rest.split_off(..usize::from(*length))
@@ -70,7 +113,8 @@ impl Columns {
 }
 
 fn pack(stats: ColumnStats) -> Packed {
-    let ColumnStats { nulls, range, float_range, distinct, sketch, longest_text, bulk, value_bytes } = stats;
+    let ColumnStats { nulls, range, float_range, distinct, sketch, longest_text, bulk, value_bytes, .. } =
+        stats;
     let as_integers =
         bulk.zip(range).map(|(Bulk { centre, ordinary, all }, (least, _))| PackedBulk::Integers {
             above_least: [centre, ordinary.low, ordinary.high].map(|value| (value - least as f64) as u64),
@@ -90,11 +134,22 @@ fn pack(stats: ColumnStats) -> Packed {
 }
 
 fn unpack(record: &[u8]) -> Option<ColumnStats> {
-    let Packed { nulls, range, float_range, distinct, sketch, longest_text, bulk, value_bytes } =
-        postcard::from_bytes(record).ok()?;
+    let (Packed { nulls, range, float_range, distinct, sketch, longest_text, bulk, value_bytes }, ending) =
+        postcard::take_from_bytes(record).ok()?;
+    let has_no_zero = ending == [HAS_NO_ZERO];
     let range = range.map(|(least, more)| (least, least.wrapping_add_unsigned(more)));
     let (sketch, bulk) = (sketch.unwrap_or_default(), bulk.unpack(range));
-    Some(ColumnStats { nulls, range, float_range, distinct, sketch, longest_text, bulk, value_bytes })
+    Some(ColumnStats {
+        nulls,
+        range,
+        float_range,
+        distinct,
+        sketch,
+        longest_text,
+        bulk,
+        value_bytes,
+        has_no_zero,
+    })
 }
 
 impl PackedBulk {
@@ -114,13 +169,7 @@ impl PackedBulk {
 
 impl FromIterator<ColumnStats> for Columns {
     fn from_iter<I: IntoIterator<Item = ColumnStats>>(columns: I) -> Self {
-        let (mut packed, mut room) = (Vec::new(), [0; u8::MAX as usize]);
-        for stats in columns {
-            let record = postcard::to_slice(&pack(stats), &mut room).expect("none takes over 220 bytes");
-            packed.push(record.len() as u8);
-            packed.extend_from_slice(record);
-        }
-        Self { packed: packed.into_boxed_slice().into(), unpacked: OnceLock::new() }
+        Self::mapped(None, columns)
     }
 }
 
@@ -161,6 +210,7 @@ mod tests {
         (widest.nulls, widest.distinct, widest.longest_text) = (u64::MAX, u64::MAX, u32::MAX);
         widest.float_range = Some((f64::NEG_INFINITY, 1.5));
         widest.sketch.add(7);
+        widest.has_no_zero = true;
         let all = [prices.clone(), widest, stats((0, 0), 0.0, [0.0; 2]), stats((-9, 4), -3.0, [-5.0, 4.0])];
         let columns = Columns::from_iter(all.clone());
         assert_eq!((&columns[..], columns.of(3)), (&all[..], all[3].clone()));

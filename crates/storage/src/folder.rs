@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 
 use crate::{Segment, SegmentId};
 
@@ -74,7 +74,9 @@ pub(crate) fn named(id: SegmentId, segment: Result<Segment>) -> Result<Segment> 
     let segment = segment.map_err(|error| error.during(format_args!("segment {id}")))?;
     match segment.info().id {
         found if found == id => Ok(segment),
-        found => Err(Error::transient("corrupt", format!("segment {id}: its file holds segment {found}"))),
+        found => {
+            Err(Error::transient(Code::Corrupt, format!("segment {id}: its file holds segment {found}")))
+        }
     }
 }
 

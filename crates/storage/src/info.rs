@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{Columns, DistinctSketch, PartitionId};
@@ -50,7 +50,9 @@ impl FromStr for SegmentId {
 
     fn from_str(text: &str) -> Result<Self> {
         let number = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
-        number.map(Self::from).ok_or_else(|| Error::user("bad_value", format!("{text:?} is no segment id")))
+        number
+            .map(Self::from)
+            .ok_or_else(|| Error::user(Code::BadValue, format!("{text:?} is no segment id")))
     }
 }
 
@@ -59,7 +61,8 @@ pub struct SegmentInfo {
     pub id: SegmentId,
     /// `None` for a small load, whose one file holds rows of every partition.
     pub partition: Option<PartitionId>,
-    pub rows: u64,
+    /// Those of the file, deleted or not. The statistics are of all of them.
+    pub stored_rows: u64,
     pub bytes: u64,
     pub columns: Columns,
 }
@@ -67,8 +70,7 @@ pub struct SegmentInfo {
 impl SegmentInfo {
     /// Whether every row has a stored integer from `low` to `high` in this column.
     pub fn lies_between(&self, column: usize, low: i64, high: i64) -> bool {
-        let stats = self.columns.get(column).filter(|stats| stats.nulls == 0);
-        stats.and_then(|stats| stats.range).is_some_and(|(least, greatest)| low <= least && greatest <= high)
+        self.columns.get(column).is_some_and(|stats| stats.lies_between(low, high))
     }
 
     /// Whether it may have rows of this partition.
@@ -100,6 +102,16 @@ pub struct ColumnStats {
     pub bulk: Option<Bulk>,
     /// What one stored value takes in the file, on average. A key's rows may share one.
     pub value_bytes: f32,
+    /// Whether it is known that no value is zero, which makes it a safe divisor even if it has both signs.
+    #[serde(skip)]
+    pub has_no_zero: bool,
+}
+
+impl ColumnStats {
+    /// Whether every row has a stored integer from `low` to `high`.
+    pub fn lies_between(&self, low: i64, high: i64) -> bool {
+        self.nulls == 0 && self.range.is_some_and(|(least, greatest)| low <= least && greatest <= high)
+    }
 }
 
 /// Where a column's numbers lie, in stored units.

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use arrow::temporal_conversions::time64ns_to_time;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -89,6 +89,14 @@ impl LogicalType {
             .with_metadata([(self.metadata_key().into(), "true".into())].into())
     }
 
+    /// A column of the same stored type, with this mark in place of any other. It keeps its id and its default.
+    pub fn given_to(self, column: &Field) -> Field {
+        let mut metadata = column.metadata().clone();
+        metadata.retain(|key, _| key != LOCAL_TIME && Self::ALL.iter().all(|it| it.metadata_key() != key));
+        metadata.insert(self.metadata_key().into(), "true".into());
+        column.clone().with_metadata(metadata)
+    }
+
     /// The spelling in which a value is stored.
     pub fn canonical(self, text: &str) -> Result<String> {
         let (canonical, example) = match self {
@@ -101,7 +109,7 @@ impl LogicalType {
         canonical.ok_or_else(|| {
             let name = self.name();
             let advice = format!("mend it, or use VARCHAR in place of {name}");
-            Error::user("bad_value", format!("'{text:.40}' is not a {name} such as '{example}'; {advice}"))
+            Error::user(Code::BadValue, format!("'{text:.40}' is not a {name} such as '{example}'; {advice}"))
         })
     }
 }

@@ -71,6 +71,7 @@ pub fn positions_agree(a: &DataType, b: &DataType) -> bool {
     a == b || (a.is_floating() && b.is_floating()) || (scale(a).is_some() && scale(a) == scale(b))
 }
 
+#[inline(always)]
 pub(crate) fn position_in(hash: u64) -> Position {
     (hash >> 32) as Position
 }
@@ -117,7 +118,8 @@ pub(crate) fn hash_values(values: &dyn Array) -> Vec<u64> {
     }
 }
 
-fn hash_integer(value: impl Into<i64>) -> u64 {
+#[inline(always)]
+pub(crate) fn hash_integer(value: impl Into<i64>) -> u64 {
     mix(value.into() as u64)
 }
 
@@ -128,7 +130,8 @@ fn hash_float(value: impl Into<f64>) -> u64 {
 }
 
 /// SplitMix64. It is one-to-one, so two integers never share a whole hash.
-fn mix(value: u64) -> u64 {
+#[inline(always)]
+pub(crate) fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -8,7 +8,8 @@ use std::ops::Range;
 use ballpark_error::Result;
 
 use crate::format::{self, Numbers, Selection};
-use crate::paging::Stop;
+use crate::paging::{Contents, Stop};
+use crate::segment::StoredColumn;
 use crate::{Reader, Segment};
 
 /// What will be read of some rows.
@@ -27,9 +28,11 @@ pub struct Projected<'a> {
 pub fn prefetch(wanted: Vec<(Projected, Vec<Range<u32>>)>, is_a_use: bool, stop: Stop) -> Result<()> {
     let mut needs = Vec::new();
     for (projected, rows) in wanted {
-        let (file, runs) = (projected.segment.contents(), projected.segment.runs());
+        let runs = projected.segment.runs();
         let (of_runs, of_rows) = (runs.around(&rows), Selection::union(rows));
-        for (stream, per_run) in projected.streams().filter(|(stream, _)| !stream.is_resident(file)) {
+        for (file, stream, per_run) in
+            projected.streams().filter(|(file, stream, _)| !stream.is_resident(file))
+        {
             needs.extend(stream.need(file, if per_run { of_runs.clone() } else { of_rows.clone() }));
         }
     }
@@ -39,16 +42,27 @@ pub fn prefetch(wanted: Vec<(Projected, Vec<Range<u32>>)>, is_a_use: bool, stop:
 impl<'a> Projected<'a> {
     /// Whether every row is in memory, so that there is no need to work out which will be read.
     pub fn is_resident(&self) -> bool {
-        self.streams().all(|(stream, _)| stream.is_resident(self.segment.contents()))
+        self.streams().all(|(file, stream, _)| stream.is_resident(file))
     }
 
-    /// Each with whether it has a value for each run, and not for each row.
-    fn streams(&self) -> impl Iterator<Item = (&'a Numbers, bool)> {
+    /// Each with its file, and with whether it has a value for each run, and not for each row.
+    fn streams(&self) -> impl Iterator<Item = (&'a Contents, &'a Numbers, bool)> {
         let (segment, runs) = (self.segment, self.segment.runs());
-        let columns = self.columns.iter().filter_map(move |&column| segment.column(column).ok());
-        let needs_runs = self.positions || columns.clone().any(|column| column.per_run);
+        let mut columns = Vec::new();
+        self.columns.iter().for_each(|&column| list_stored(segment, column, &mut columns));
+        let needs_runs = self.positions || columns.iter().any(|stored| stored.column.per_run);
         let index = [runs.starts().filter(|_| needs_runs), self.positions.then(|| runs.positions())];
-        let index = index.into_iter().flatten().map(|stream| (stream, !runs.are_rows()));
-        index.chain(columns.flat_map(|column| column.encoding.streams().map(|it| (it, column.per_run))))
+        let index = index.into_iter().flatten().map(|stream| (segment.contents(), stream, !runs.are_rows()));
+        index.chain(columns.into_iter().flat_map(|StoredColumn { file, column }| {
+            column.encoding.streams().map(move |stream| (file, stream, column.per_run))
+        }))
+    }
+}
+
+/// Adds a column to `stored`, or else those that it is derived from.
+fn list_stored<'a>(segment: &'a Segment, column: usize, stored: &mut Vec<StoredColumn<'a>>) {
+    match segment.derived(column) {
+        Some(derived) => derived.arguments().into_iter().for_each(|it| list_stored(segment, it, stored)),
+        None => stored.extend(segment.column(column).ok()),
     }
 }

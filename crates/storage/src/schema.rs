@@ -9,9 +9,10 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, make_array};
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef, TimeUnit};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 
 use crate::logical_type::{LogicalType, canonicalize, stored_like};
+use crate::{ColumnDefault, omitted_values};
 
 /// Decimals of up to this many digits are stored, and computed on, as 64-bit integers.
 pub(crate) const SHORT_DECIMAL_DIGITS: u8 = 18;
@@ -19,21 +20,25 @@ pub(crate) const SHORT_DECIMAL_DIGITS: u8 = 18;
 /// The schema of the table that would hold rows of `schema`.
 pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
     if schema.fields().is_empty() {
-        return Err(Error::user("bad_schema", "a table needs at least one column"));
+        return Err(Error::user(Code::BadSchema, "a table needs at least one column"));
     }
     let mut fields: Vec<Field> = Vec::new();
     for field in schema.fields() {
         let name = field.name();
         if fields.iter().any(|earlier| earlier.name() == name) {
-            return Err(Error::user("bad_schema", format!("two columns are named {name:?}; rename one")));
+            return Err(Error::user(Code::BadSchema, format!("two columns are named {name:?}; rename one")));
         }
         require_plain(field)?;
         let data_type = stored_type(field.data_type()).ok_or_else(|| {
             let advice = "convert it to a number, a date, a timestamp or text";
             let message = format!("column {name:?} is {}, which is not stored; {advice}", field.data_type());
-            Error::user("bad_schema", message)
+            Error::user(Code::BadSchema, message)
         })?;
-        fields.push(stored_like(field, data_type, LogicalType::of(field)));
+        let stored = stored_like(field, data_type, LogicalType::of(field));
+        fields.push(match ColumnDefault::of(field) {
+            Some(default) => default.values(stored.data_type(), 1).map(|_| default.given_to(stored))?,
+            None => stored,
+        });
     }
     Ok(Arc::new(Schema::new(fields)))
 }
@@ -43,10 +48,12 @@ pub fn normalize(batch: &RecordBatch) -> Result<RecordBatch> {
     conform(batch, &stored_schema(batch.schema_ref())?)
 }
 
-/// The same rows, in the columns of `table`. Columns are matched by name and widened without loss.
+/// The same rows, in the columns of `table`. Columns are matched by name and widened without loss. One that has
+/// a default may be left out.
 pub fn conform(batch: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
     let sources = match_columns(batch.schema_ref(), table)?;
     let columns = table.fields().iter().zip(sources).map(|(field, source)| {
+        let Some(source) = source else { return omitted_values(field, batch.num_rows()) };
         convert(batch.column(source), field.data_type())
             .and_then(|values| canonicalize(values, LogicalType::of(field)))
             .map_err(|error| error.during(format_args!("column {:?}", field.name())))
@@ -55,23 +62,26 @@ pub fn conform(batch: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
 }
 
 /// For each column of `table`, the column of `given` that fills it.
-fn match_columns(given: &Schema, table: &Schema) -> Result<Vec<usize>> {
-    let mismatch = |message: String| Error::user("schema_mismatch", message);
+fn match_columns(given: &Schema, table: &Schema) -> Result<Vec<Option<usize>>> {
+    let mismatch = |message: String| Error::user(Code::SchemaMismatch, message);
     let mut sources = Vec::new();
     for field in table.fields() {
         let (name, to) = (field.name(), field.data_type());
-        let source =
-            find_column(given, name).filter(|source| !sources.contains(source)).ok_or_else(|| {
+        let Some(source) = find_column(given, name).filter(|&source| !sources.contains(&Some(source))) else {
+            let missing = || {
                 mismatch(format!("the table's column {name:?} is missing; the rows have {}", names(given)))
-            })?;
+            };
+            sources.push(ColumnDefault::of(field).map(|_| None).ok_or_else(missing)?);
+            continue;
+        };
         require_plain(given.field(source))?;
         let from = given.field(source).data_type();
         if *from != DataType::Null && !stored_type(from).is_some_and(|from| widens(&from, to)) {
             return Err(mismatch(format!("column {name:?} is {from}, but the table's is {to}; convert it")));
         }
-        sources.push(source);
+        sources.push(Some(source));
     }
-    if let Some(extra) = (0..given.fields().len()).find(|column| !sources.contains(column)) {
+    if let Some(extra) = (0..given.fields().len()).find(|&column| !sources.contains(&Some(column))) {
         let name = given.field(extra).name();
         return Err(mismatch(format!("column {name:?} is not in the table, which has {}", names(table))));
     }
@@ -147,19 +157,22 @@ pub fn disguise_of(field: &Field) -> Option<&str> {
 fn require_plain(field: &Field) -> Result<()> {
     let Some(extension) = disguise_of(field) else { return Ok(()) };
     let (name, advice) = (field.name(), "convert it to a number, a date, a timestamp or text");
-    Err(Error::user("bad_schema", format!("column {name:?} is {extension}, which is not stored; {advice}")))
+    Err(Error::user(
+        Code::BadSchema,
+        format!("column {name:?} is {extension}, which is not stored; {advice}"),
+    ))
 }
 
 /// The same values in a stored type, which theirs [`widens`] to.
 pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let strictly = |values: &dyn Array, to: &DataType| {
         let options = CastOptions { safe: false, ..CastOptions::default() };
-        cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
+        cast_with_options(values, to, &options).map_err(|error| Error::user(Code::BadValue, error))
     };
     let finer_than = |units: i64, what: &str| {
         let numbers = strictly(values, &DataType::Int64)?;
         match numbers.as_primitive::<Int64Type>().iter().flatten().any(|number| number % units != 0) {
-            true => Err(Error::user("bad_value", format!("{what}, which would be lost; round it first"))),
+            true => Err(Error::user(Code::BadValue, format!("{what}, which would be lost; round it first"))),
             false => Ok(()),
         }
     };
@@ -182,8 +195,13 @@ pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     };
     // Files and clients can claim a precision that their values exceed, and short decimals rely on it.
     if let DataType::Decimal128(digits, _) = to {
-        let checked = converted.as_primitive::<Decimal128Type>().validate_decimal_precision(*digits);
-        checked.map_err(|error| Error::user("bad_value", error))?;
+        let (decimals, limit) =
+            (converted.as_primitive::<Decimal128Type>(), 10u128.saturating_pow((*digits).into()));
+        // Arrow's check is several times slower, but it passes over NULLs and names the value.
+        if decimals.values().iter().any(|value| value.unsigned_abs() >= limit) {
+            let checked = decimals.validate_decimal_precision(*digits);
+            checked.map_err(|error| Error::user(Code::BadValue, error))?;
+        }
     }
     Ok(converted)
 }

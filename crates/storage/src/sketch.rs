@@ -18,7 +18,11 @@ impl DistinctSketch {
     pub(crate) fn add(&mut self, hash: u64) {
         // The top half of a shard key's hash is its position, which is far from random within a partition.
         let register = &mut self.0.as_flattened_mut()[hash as usize % REGISTERS];
-        *register = (*register).max((hash >> REGISTERS.ilog2()).trailing_zeros() as u8 + 1);
+        let run = (hash >> REGISTERS.ilog2()).trailing_zeros() as u8 + 1;
+        // This is rare, and a write for every value would make each wait for the one before.
+        if run > *register {
+            *register = run;
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -32,8 +32,11 @@ use crate::{Segment, SegmentId};
 
 const KEPT: &str = "segments";
 const DISK_FILE: &str = "disk-id";
-/// Linux allows a process 65,530 mappings by default. This leaves room for the cache's.
-const MAX_OPEN_SEGMENTS: u64 = 32_768;
+const TRIAL_FILE: &str = "trial.segment";
+/// Linux allows a process 65,530 mappings by default. This leaves room for those of the cache and of side files.
+const MAX_OPEN_SEGMENTS: u64 = 28_000;
+/// A copy that was checked as it was written is taken to be sound for so long, unless its file has changed.
+const FRESH_FOR: Duration = Duration::from_secs(3600);
 
 pub struct Store {
     kept_dir: PathBuf,
@@ -41,6 +44,8 @@ pub struct Store {
     scratch_dir: PathBuf,
     disk: String,
     open: Cache<SegmentId, Arc<Segment>>,
+    /// The files that were written lately, each with the time of its last change.
+    fresh: Cache<SegmentId, (i64, i64)>,
     /// Shared while a file is opened, and exclusive while one is replaced or removed, so that `open` never
     /// holds on to a file that has gone.
     names: RwLock<()>,
@@ -83,8 +88,10 @@ impl Store {
             }
         };
         let open = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(MAX_OPEN_SEGMENTS);
-        let (names, unsound) = Default::default();
-        Ok(Self { kept_dir, quarantine_dir, scratch_dir, disk, open: open.build(), names, unsound })
+        let fresh = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(MAX_OPEN_SEGMENTS);
+        let (fresh, names, unsound) =
+            (fresh.time_to_live(FRESH_FOR).build(), RwLock::default(), Mutex::default());
+        Ok(Self { kept_dir, quarantine_dir, scratch_dir, disk, open: open.build(), fresh, names, unsound })
     }
 
     /// Reads a kept segment of a folder without writing anything there, as for a backup.
@@ -111,12 +118,18 @@ impl Store {
     /// Checks every byte, then keeps the segment in place of any earlier copy. When this returns, the
     /// file and its name will survive a loss of power.
     pub fn put(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
+        self.write(id, bytes)?;
+        self.sync()
+    }
+
+    /// The same, but its name is durable only after the next [`Self::sync`], which serves any number of files.
+    pub fn write(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
         named(id, Segment::from_bytes(bytes.clone()))?.verify()?;
         self.adopt(id, synced_draft(&self.scratch_dir, bytes)?)
     }
 
-    /// The same, for a copy that can wait. It fails with [`NO_ROOM`](crate::NO_ROOM) sooner than use the disk's reserve.
-    pub fn put_if_room(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
+    /// The same, for a copy that can wait. It fails with [`Code::NoRoom`](ballpark_error::Code::NoRoom) sooner than use the disk's reserve.
+    pub fn write_if_room(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
         named(id, Segment::from_bytes(bytes.clone()))?.verify()?;
         let draft = NamedTempFile::new_in(&self.scratch_dir)?;
         write_if_room(draft.as_file(), bytes)?;
@@ -137,9 +150,14 @@ impl Store {
             // A disk may take files that it will not give back.
             File::open(self.path(id)).inspect_err(|_| _ = self.note_unreadable(id))?;
             self.unsound.lock().remove(&id);
+            self.last_change(id).into_iter().for_each(|time| self.fresh.insert(id, time));
         }
-        self.sync()?;
-        unless_missing(fs::remove_file(self.quarantined_path(id))).map(drop)
+        // A copy in quarantine is given up only for one that is durable.
+        if self.quarantined_path(id).try_exists()? {
+            self.sync()?;
+            unless_missing(fs::remove_file(self.quarantined_path(id)))?;
+        }
+        Ok(())
     }
 
     /// Stops reading and listing the segment. Its file stays until `put` or `remove`.
@@ -157,8 +175,18 @@ impl Store {
         self.unsound.lock().insert(id, Flaw::Unreadable).is_none()
     }
 
-    pub fn has_unreadable(&self) -> bool {
-        self.unsound.lock().values().any(|flaw| *flaw == Flaw::Unreadable)
+    /// A file that somebody has deleted since does not count.
+    pub fn list_unreadable(&self) -> Vec<SegmentId> {
+        let unsound = self.unsound.lock().clone().into_iter();
+        let is_there = |id| self.path(id).try_exists().unwrap_or(true);
+        unsound.filter(|&(id, flaw)| flaw == Flaw::Unreadable && is_there(id)).map(|(id, _)| id).collect()
+    }
+
+    /// What [`Self::require_readable`] would say of a segment, for a folder that has none to try.
+    pub fn require_trial_readable(&self) -> Result<()> {
+        let path = self.scratch_dir.join(TRIAL_FILE);
+        synced_draft(&self.scratch_dir, &[1; 4096])?.persist(&path).map_err(|failed| failed.error)?;
+        Ok(read_past_the_cache(&path).and(fs::remove_file(&path))?)
     }
 
     /// Keeps a quarantined segment again, if it now passes its checks.
@@ -174,7 +202,7 @@ impl Store {
         self.sync()
     }
 
-    /// Makes the names of all kept segments durable. A `put` that failed at its last step leaves one that is not.
+    /// Makes the names of all kept segments durable.
     pub fn sync(&self) -> Result<()> {
         Ok(sync_folder(&self.kept_dir)?)
     }
@@ -198,7 +226,9 @@ impl Store {
         let Some(file) = unless_missing(File::open(self.path(id)))? else { return Ok(None) };
         let segment = Arc::new(named(id, Segment::map(&file))?);
         self.unsound.lock().remove(&id);
-        self.open.insert(id, segment.clone());
+        if !segment.contents().is_on_heap() {
+            self.open.insert(id, segment.clone());
+        }
         Ok(Some(segment))
     }
 
@@ -209,6 +239,16 @@ impl Store {
 
     pub fn keeps(&self, id: SegmentId) -> bool {
         self.path(id).exists() && !self.unsound.lock().contains_key(&id)
+    }
+
+    /// Whether this process has lately checked and written the segment's file, and nothing has touched that since.
+    pub fn is_fresh(&self, id: SegmentId) -> bool {
+        self.fresh.get(&id).is_some_and(|time| self.last_change(id) == Some(time))
+    }
+
+    /// No program can set this time.
+    fn last_change(&self, id: SegmentId) -> Option<(i64, i64)> {
+        self.path(id).metadata().ok().map(|file| (file.ctime(), file.ctime_nsec()))
     }
 
     pub fn list(&self) -> Result<Vec<Kept>> {

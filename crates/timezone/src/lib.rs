@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use chrono::{DateTime, FixedOffset, TimeDelta, Utc};
 use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
@@ -31,7 +31,10 @@ impl Zone {
             false => DATABASE.get(name).ok().filter(|zone| !zone.is_unknown()),
         };
         zone.map(Self).ok_or_else(|| {
-            Error::user("bad_value", format!("'{name:.40}' is not a time zone; name one like 'Europe/Oslo'"))
+            Error::user(
+                Code::BadValue,
+                format!("'{name:.40}' is not a time zone; name one like 'Europe/Oslo'"),
+            )
         })
     }
 

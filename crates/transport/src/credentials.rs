@@ -13,7 +13,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose, PKCS_ED25519,
@@ -106,7 +106,7 @@ impl Credentials {
                 dir.join(Self::AUTHORITY_FILE).display(),
                 Self::AUTHORITY_FILE
             );
-            Error::user("bad_credentials", message)
+            Error::user(Code::BadCredentials, message)
         })?;
         Self::read(dir, dir, coordinators)
     }
@@ -198,7 +198,7 @@ fn unusable(dir: &Path) -> impl Fn(Failure) -> Error {
             [Credentials::AUTHORITY_FILE, Credentials::CERTIFICATE_FILE, Credentials::KEY_FILE].join(", ");
         let advice = format!("copy {files} there from the same folder of another node of its kind");
         Error::user(
-            "bad_credentials",
+            Code::BadCredentials,
             format!("cannot use the credentials in {}: {error}; {advice}", dir.display()),
         )
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -71,7 +71,7 @@ impl Lease {
 }
 
 fn lapsed() -> Error {
-    Error::transient("lease_lapsed", "the task was cancelled, or its lease was not renewed in time")
+    Error::transient(Code::LeaseLapsed, "the task was cancelled, or its lease was not renewed in time")
 }
 
 /// The leases of the tasks that are running on this node.

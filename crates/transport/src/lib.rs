@@ -12,9 +12,11 @@
 //!
 //! The same links carry the stages of plans that datafusion-distributed makes and runs (`stages`).
 //!
-//! Nothing here retries. Only the caller knows which other node could answer.
+//! Nothing here retries. Only the caller knows which other node could answer. But what callers add because a node is
+//! late is paid from one [`Budget`].
 
 mod backoff;
+mod budget;
 mod credentials;
 mod lease;
 mod link;
@@ -25,6 +27,7 @@ mod stages;
 mod wire;
 
 pub use backoff::Backoff;
+pub use budget::{Budget, Extra};
 pub use credentials::Credentials;
 pub use lease::Lease;
 pub use link::Traffic;

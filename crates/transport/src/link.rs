@@ -2,31 +2,33 @@
 //!
 //! A killed node refuses connections, but a paused or cut-off one looks just like one that is thinking.
 //! So while anything is awaited from a node, it is sent a *pulse* four times a second, which also renews
-//! the leases of its tasks. Pulses have a connection of their own, so that they never queue behind a
-//! segment, and only one is out at a time, so that a node that hears but cannot answer gets no more.
+//! the leases of its tasks. Only one is out at a time, so that a node that hears but cannot answer gets no more.
+//! A link that carries much gives its pulses a connection of their own, so that they never queue behind a
+//! segment. The others do not, since every worker would double its handshakes just when all are late.
 //!
 //! ```text
 //!  0          250 ms             700 ms           1.2 s          3 s
 //!  request    pulse, unanswered  node is silent   tasks fail     calls fail
 //! ```
 //!
-//! Two things keep a busy machine from being taken for a dead one. Any byte from the node counts as a
-//! sign of life. And waiting is counted in ticks that this process was awake for, so that its own
-//! pause is not blamed on the others.
+//! Three things keep a busy machine from being taken for a dead one. Any byte from the node counts as a
+//! sign of life. Waiting is counted in ticks that this process was awake for, so that its own
+//! pause is not blamed on the others. And in an overload, which [`Budget`] tells from a cut, every node is given longer.
 //!
 //! A link with a wrong MTU loses only large packets, so it passes pulses and no rows. So when requests have long had no
 //! reply, a pulse is padded. A node that leaves just that one unanswered is silent until it has answered another like it.
 //!
-//! When nothing is awaited, nothing is sent.
+//! When nothing is awaited, nothing is sent. A node keeps few idle links, so that one exchange among all workers does
+//! not leave a connection between every two.
 
 use std::collections::HashSet;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion_distributed::grpc::BoxCloneSyncChannel;
 use hyper_util::rt::TokioIo;
@@ -39,22 +41,26 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
 use tonic::transport::Endpoint;
-use tonic::{Code, Response, Status, Streaming};
+use tonic::{Response, Status, Streaming};
 use tower::ServiceExt;
 use uuid::Uuid;
 
 use crate::credentials::Dialling;
 use crate::lease::{Renew, TERM};
 use crate::wire::{self, Frames};
-use crate::{Credentials, Request};
+use crate::{Budget, Credentials, Extra, Request};
 
 const PULSE_EVERY: Duration = Duration::from_millis(250);
 const TICK: Duration = Duration::from_millis(50);
 /// A pulse unanswered for this long makes the node silent.
 const SILENT_AFTER: Duration = Duration::from_millis(450);
+const SILENT_IN_AN_OVERLOAD_AFTER: Duration = Duration::from_secs(2);
 /// A pulse unanswered for this long is sent again on new connections. After a cut, the old ones would
 /// wait out TCP's ever longer pauses between retransmissions.
 const REDIAL_AFTER: Duration = Duration::from_secs(2);
+/// The same if the node's kernel has taken a new connection meanwhile. The node is then slow or paused, and not cut off.
+/// If a thousand peers each gave it a new handshake every two seconds, it would never finish one.
+const REDIAL_IF_TAKEN_AFTER: Duration = Duration::from_secs(20);
 /// How long a call waits for a silent node. Longer than for a task, since it may have nowhere else to go.
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// A silent node is probed for this long after anyone last asked about it.
@@ -64,7 +70,12 @@ const PAD_AFTER: u32 = 6;
 const PAD_EVERY: u32 = 24;
 /// More than a jumbo frame.
 const PADDING_BYTES: usize = 9216;
+/// Pulses get their own connection once so many bytes have passed during a wait.
+const BULK_BYTES: u64 = 64 << 10;
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(300);
+/// A node with more open links than these closes an idle one much sooner. They are enough for a branch of 1,000 workers.
+const FEW_LINKS: usize = 32;
+const CLOSE_SPARE_AFTER: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finds a single broken connection to a node that still answers pulses. Only sent while a reply is due.
 const KEEPALIVE: Duration = Duration::from_secs(10);
@@ -78,29 +89,42 @@ pub struct Traffic {
 
 #[derive(Default)]
 struct Counters {
+    connections: AtomicU64,
     sent: AtomicU64,
     received: AtomicU64,
+}
+
+/// What all the links of one node share.
+pub(crate) struct Origin {
+    pub credentials: Credentials,
+    /// Where connections are driven, whichever runtime the asker is on.
+    pub network: Handle,
+    pub budget: Arc<Budget>,
+    pub open_links: AtomicUsize,
 }
 
 pub(crate) struct Link {
     address: String,
     endpoint: Endpoint,
-    credentials: Credentials,
-    /// Where connections are driven, whichever runtime the asker is on.
-    network: Handle,
+    origin: Arc<Origin>,
     counters: Arc<Counters>,
     state: Mutex<State>,
     silent: AtomicBool,
     /// Changes at every tick of silence. Requests count these to know when to give up.
     silent_ticks: watch::Sender<()>,
     wanted: Notify,
+    /// Held by whoever is asking the node whether it is there.
+    pub pinging: tokio::sync::Mutex<()>,
 }
 
 struct State {
     requests: Option<BoxCloneSyncChannel>,
     to_a_coordinator: Option<BoxCloneSyncChannel>,
     pulses: Option<BoxCloneSyncChannel>,
+    last_pulse: Instant,
     awaited: usize,
+    /// The bytes that had passed when nothing was last awaited.
+    bytes_when_idle: u64,
     tasks: HashSet<Uuid>,
     /// A request was dropped and none has been answered since. Hedged tasks end that way, and their
     /// node must still be found out.
@@ -113,10 +137,10 @@ struct State {
 }
 
 impl Link {
-    pub fn new(address: &str, credentials: &Credentials, network: Handle) -> Result<Self> {
+    pub fn new(address: &str, origin: Arc<Origin>) -> Result<Self> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
-            .map_err(|_| Error::user("bad_address", format!("{address:?} is not of the form HOST:PORT")))?
-            .connect_timeout(CONNECT_TIMEOUT)
+            .map_err(|_| Error::user(Code::BadAddress, format!("{address:?} is not of the form HOST:PORT")))?
+            .connect_timeout(REDIAL_IF_TAKEN_AFTER)
             .http2_keep_alive_interval(KEEPALIVE)
             .keep_alive_timeout(KEEPALIVE)
             .initial_stream_window_size(wire::STREAM_WINDOW)
@@ -127,14 +151,15 @@ impl Link {
         Ok(Self {
             address: address.into(),
             endpoint,
-            credentials: credentials.clone(),
-            network,
+            origin,
             counters: Arc::default(),
             state: Mutex::new(State {
                 requests: None,
                 to_a_coordinator: None,
                 pulses: None,
+                last_pulse: Instant::now(),
                 awaited: 0,
+                bytes_when_idle: 0,
                 tasks: HashSet::new(),
                 in_doubt: false,
                 pulses_since_reply: 0,
@@ -145,6 +170,7 @@ impl Link {
             silent: AtomicBool::new(false),
             silent_ticks: watch::Sender::new(()),
             wanted: Notify::new(),
+            pinging: tokio::sync::Mutex::default(),
         })
     }
 
@@ -170,14 +196,16 @@ impl Link {
     }
 
     pub fn channel(&self) -> BoxCloneSyncChannel {
-        self.state.lock().requests.get_or_insert_with(|| self.dial(&self.credentials.to_any_node)).clone()
+        self.wanted.notify_one();
+        let dial = || self.dial(&self.origin.credentials.to_any_node);
+        self.state.lock().requests.get_or_insert_with(dial).clone()
     }
 
     pub fn channel_for<R: Request>(&self) -> BoxCloneSyncChannel {
         if !R::IS_FOR_COORDINATORS {
             return self.channel();
         }
-        let dial = || self.dial(&self.credentials.to_a_coordinator);
+        let dial = || self.dial(&self.origin.credentials.to_a_coordinator);
         self.state.lock().to_a_coordinator.get_or_insert_with(dial).clone()
     }
 
@@ -195,6 +223,9 @@ impl Link {
             () = self.unanswered_for(patience) => Err(Status::unavailable("it does not answer")),
         };
         awaited.answered = reply.is_ok();
+        if reply.is_ok() {
+            self.origin.budget.note_reply();
+        }
         self.note_outcome(sent, reply.is_ok());
         reply.map_err(|status| self.failure(&status))
     }
@@ -214,8 +245,11 @@ impl Link {
         while let Some(deeper) = cause.source() {
             (cause, why) = (deeper, deeper.to_string());
         }
-        let code =
-            if status.code() == Code::FailedPrecondition { "protocol_mismatch" } else { "unreachable" };
+        let code = if status.code() == tonic::Code::FailedPrecondition {
+            Code::ProtocolMismatch
+        } else {
+            Code::Unreachable
+        };
         Error::transient(code, format!("cannot reach the node at {}: {why}", self.address))
     }
 
@@ -232,30 +266,57 @@ impl Link {
         }
     }
 
-    /// Sends pulses whenever they are needed. Runs for as long as the link exists.
+    /// Runs for as long as the link exists.
     pub async fn watch(self: Arc<Self>) {
         loop {
-            if timeout(CLOSE_IDLE_AFTER, self.wanted.notified()).await.is_err() {
-                self.hang_up();
-                self.wanted.notified().await;
+            self.wanted.notified().await;
+            self.origin.open_links.fetch_add(1, Relaxed);
+            self.send_pulses().await;
+            while self.is_wanted_in_time().await {
+                self.send_pulses().await;
             }
-            let mut next = Instant::now() + if self.silent.load(Relaxed) { TICK } else { PULSE_EVERY };
-            loop {
-                tokio::time::sleep_until(next).await;
-                let sent = Instant::now();
-                next = sent + PULSE_EVERY;
-                let Some(renew) = self.due_pulse() else { break };
-                let is_padded = !renew.padding.is_empty();
-                let outcome = self.pulse(renew).await;
-                if is_padded {
-                    self.state.lock().loses_large_packets = outcome.is_none();
-                }
-                let answered = outcome == Some(true);
-                self.note_outcome(sent, answered);
-                if !answered {
-                    self.hang_up();
-                    self.silent_ticks.send_replace(());
-                }
+            self.origin.open_links.fetch_sub(1, Relaxed);
+            self.hang_up();
+        }
+    }
+
+    /// False once the link has been idle for long enough to be closed.
+    async fn is_wanted_in_time(&self) -> bool {
+        let began = Instant::now();
+        while timeout(CLOSE_SPARE_AFTER, self.wanted.notified()).await.is_err() {
+            if self.origin.open_links.load(Relaxed) > FEW_LINKS || began.elapsed() >= CLOSE_IDLE_AFTER {
+                return false;
+            }
+            self.close_unused_pulses();
+        }
+        self.close_unused_pulses();
+        true
+    }
+
+    /// One burst of rows would otherwise leave the link with two connections for as long as it lasts.
+    fn close_unused_pulses(&self) {
+        let state = &mut *self.state.lock();
+        state.pulses.take_if(|_| state.last_pulse.elapsed() >= CLOSE_SPARE_AFTER);
+    }
+
+    /// Returns once none is needed.
+    async fn send_pulses(&self) {
+        let mut next = Instant::now() + if self.silent.load(Relaxed) { TICK } else { PULSE_EVERY };
+        loop {
+            tokio::time::sleep_until(next).await;
+            let sent = Instant::now();
+            next = sent + PULSE_EVERY;
+            let Some(renew) = self.due_pulse() else { break };
+            let is_padded = !renew.padding.is_empty();
+            let answered = self.pulse(renew).await;
+            if is_padded {
+                // A connection that fails at once says nothing of large packets.
+                self.state.lock().loses_large_packets = !answered && sent.elapsed() >= REDIAL_AFTER;
+            }
+            self.note_outcome(sent, answered);
+            if !answered {
+                self.hang_up();
+                self.silent_ticks.send_replace(());
             }
         }
     }
@@ -274,27 +335,62 @@ impl Link {
         due.then(|| Renew { tasks: state.tasks.iter().copied().collect(), padding: vec![0; padding] })
     }
 
-    /// Whether the node answered or the connection failed. `None` if neither happened in time.
-    async fn pulse(&self, renew: Renew) -> Option<bool> {
-        let Ok(message) = wire::encode(&renew) else { return Some(false) };
-        let channel =
-            self.state.lock().pulses.get_or_insert_with(|| self.dial(&self.credentials.to_any_node)).clone();
-        let mut reply = pin!(unary(channel, Renew::METHOD, None, message));
+    /// Whether the node answered in time.
+    async fn pulse(&self, renew: Renew) -> bool {
+        let Ok(message) = wire::encode(&renew) else { return false };
+        let mut reply = pin!(unary(self.pulse_channel(), Renew::METHOD, None, message));
         let (mut waited, mut quiet) = (Duration::ZERO, Duration::ZERO);
-        while waited < REDIAL_AFTER {
+        let connections = self.counters.connections.load(Relaxed);
+        let is_taken = || self.counters.connections.load(Relaxed) > connections;
+        let was_silent = self.silent.load(Relaxed);
+        while waited < REDIAL_AFTER || waited < REDIAL_IF_TAKEN_AFTER && (is_taken() || !self.may_dial()) {
             let received = self.traffic().received;
-            tokio::select! {
+            let reply = tokio::select! {
                 biased;
-                reply = &mut reply => return Some(reply.is_ok()),
-                () = sleep(TICK) => waited += TICK,
+                reply = &mut reply => Some(reply.is_ok()),
+                () = sleep(TICK) => None,
+            };
+            let is_heard = reply.unwrap_or_else(|| self.traffic().received != received);
+            // A node that comes back after longer was truly away.
+            if is_heard && !was_silent && (SILENT_AFTER..CALL_PATIENCE).contains(&quiet) {
+                let peers = self.origin.open_links.load(Relaxed);
+                self.origin.budget.note_late(&self.address, peers, Instant::now().into_std());
             }
-            quiet = if self.traffic().received == received { quiet + TICK } else { Duration::ZERO };
-            if quiet >= SILENT_AFTER {
+            if let Some(is_answered) = reply {
+                return is_answered;
+            }
+            (waited, quiet) = (waited + TICK, if is_heard { Duration::ZERO } else { quiet + TICK });
+            if quiet >= self.silent_after() {
                 self.set_silent(true);
                 self.silent_ticks.send_replace(());
             }
         }
-        None
+        false
+    }
+
+    fn silent_after(&self) -> Duration {
+        let is_excused =
+            !self.silent.load(Relaxed) && self.origin.budget.is_overloaded(Instant::now().into_std());
+        if is_excused { SILENT_IN_AN_OVERLOAD_AFTER } else { SILENT_AFTER }
+    }
+
+    fn pulse_channel(&self) -> BoxCloneSyncChannel {
+        let state = &mut *self.state.lock();
+        state.last_pulse = Instant::now();
+        let is_apart =
+            state.pulses.is_some() || self.bytes() - state.bytes_when_idle > BULK_BYTES && self.may_dial();
+        let channel = if is_apart { &mut state.pulses } else { &mut state.requests };
+        channel.get_or_insert_with(|| self.dial(&self.origin.credentials.to_any_node)).clone()
+    }
+
+    /// Whether another connection may be opened, though none is known to be broken.
+    fn may_dial(&self) -> bool {
+        self.origin.budget.allows(Extra::Retry, Instant::now().into_std())
+    }
+
+    fn bytes(&self) -> u64 {
+        let Traffic { sent, received } = self.traffic();
+        sent + received
     }
 
     /// Later requests will open new connections. Those under way keep the old ones.
@@ -311,15 +407,16 @@ impl Link {
             let (address, tls) = (address.clone(), tls.clone());
             let (reads, writes) = (counters.clone(), counters.clone());
             async move {
-                let socket = TcpStream::connect(address).await?;
-                socket.set_nodelay(true)?;
+                let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+                reads.connections.fetch_add(1, Relaxed);
+                wire::tune(&socket)?;
                 let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
                 let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
                 let name = ServerName::try_from(name).map_err(io::Error::other)?;
                 tls.connect(name, socket).await.map(TokioIo::new)
             }
         });
-        let _network = self.network.enter();
+        let _network = self.origin.network.enter();
         let channel = self.endpoint.connect_with_connector_lazy(connect);
         BoxCloneSyncChannel::new(channel.map_request(|mut request: http::Request<_>| {
             request.headers_mut().insert(wire::PROTOCOL_HEADER, wire::PROTOCOL);
@@ -389,6 +486,9 @@ struct Awaited<'a> {
 impl<'a> Awaited<'a> {
     fn new(link: &'a Link, task: Option<Uuid>) -> Self {
         let mut state = link.state.lock();
+        if state.awaited == 0 {
+            state.bytes_when_idle = link.bytes();
+        }
         state.awaited += 1;
         state.tasks.extend(task);
         state.asked_about = Instant::now();

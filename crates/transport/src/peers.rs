@@ -8,21 +8,23 @@ use ballpark_error::Result;
 use datafusion_distributed::ChannelResolver;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use crate::lease::Renew;
-use crate::link::{Link, Traffic, ask, unary};
+use crate::link::{Link, Origin, Traffic, ask, unary};
 use crate::stages::StageChannels;
-use crate::{Credentials, Request, wire};
+use crate::{Budget, Credentials, Extra, Request, wire};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Connections open when they are first needed, and clones share them. Addresses are `HOST:PORT`.
 #[derive(Clone)]
 pub struct Peers(Arc<Shared>);
 
 struct Shared {
-    credentials: Credentials,
-    network: Handle,
+    origin: Arc<Origin>,
     links: Mutex<HashMap<String, Watched>>,
 }
 
@@ -34,8 +36,10 @@ struct Watched {
 impl Peers {
     /// Must be called on the runtime that is to drive the connections.
     pub fn new(credentials: &Credentials) -> Self {
-        let credentials = credentials.clone();
-        Self(Arc::new(Shared { credentials, network: Handle::current(), links: Mutex::default() }))
+        let (budget, open_links) = Default::default();
+        let origin =
+            Origin { credentials: credentials.clone(), network: Handle::current(), budget, open_links };
+        Self(Arc::new(Shared { origin: Arc::new(origin), links: Mutex::default() }))
     }
 
     /// Asks a node, and waits for as long as it shows signs of life. After a transient error, or when
@@ -80,6 +84,44 @@ impl Peers {
         self.call(address, &Renew::default()).await.map(drop)
     }
 
+    /// Whether the node answers something that was sent no longer ago than this. Those who ask together share a ping.
+    pub async fn is_there(&self, address: &str, lately: Duration) -> bool {
+        let (Ok(link), asked) = (self.link(address), Instant::now()) else { return false };
+        let _turn = link.pinging.lock().await;
+        link.was_there_within(lately + asked.elapsed()) || self.ping(address).await.is_ok()
+    }
+
+    /// Returns once another node may be asked for what this one is late with: when it is silent, or else when it has
+    /// had its `patience` and the [`Budget`] allows.
+    pub async fn until_hedge(&self, address: &str, patience: Duration) {
+        let began = Instant::now();
+        sleep(patience.min(LOOK_EVERY)).await;
+        while !self.is_silent(address) {
+            let left = patience.saturating_sub(began.elapsed());
+            if left.is_zero() && self.budget().allows(Extra::Hedge, Instant::now()) {
+                return;
+            }
+            sleep(if left.is_zero() { LOOK_EVERY } else { left.min(LOOK_EVERY) }).await;
+        }
+    }
+
+    /// Returns once the nodes that have failed a request may be asked again: after the `pause`, when the [`Budget`] allows.
+    pub async fn until_retry(&self, pause: Duration) {
+        sleep(pause).await;
+        while !self.budget().allows(Extra::Retry, Instant::now()) {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Whether so many nodes answer late that the cause is common to them. A cut does not make it so.
+    pub fn is_overloaded(&self) -> bool {
+        self.budget().is_overloaded(Instant::now())
+    }
+
+    pub fn budget(&self) -> &Arc<Budget> {
+        &self.0.origin.budget
+    }
+
     /// Whether the node has failed or left a request unanswered, and not been heard from since. It is
     /// probed until it answers. A node that was never asked anything is not silent.
     pub fn is_silent(&self, address: &str) -> bool {
@@ -109,8 +151,8 @@ impl Peers {
         if let Some(watched) = links.get(address) {
             return Ok(watched.link.clone());
         }
-        let link = Arc::new(Link::new(address, &self.0.credentials, self.0.network.clone())?);
-        let watcher = AbortOnDropHandle::new(self.0.network.spawn(link.clone().watch()));
+        let link = Arc::new(Link::new(address, self.0.origin.clone())?);
+        let watcher = AbortOnDropHandle::new(self.0.origin.network.spawn(link.clone().watch()));
         links.insert(address.into(), Watched { link: link.clone(), _watcher: watcher });
         Ok(link)
     }

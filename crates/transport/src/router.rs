@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -106,7 +106,7 @@ impl Router {
 fn admitted<R: Request>(asker: Asker, request: &[u8]) -> Result<R> {
     if asker == Asker::Worker && !R::WORKERS_MAY_ASK {
         return Err(Error::user(
-            "forbidden",
+            Code::Forbidden,
             format!("a worker's certificate does not allow {:?}", R::METHOD),
         ));
     }

@@ -88,7 +88,7 @@ pub(crate) async fn serve(
 
 impl Server {
     async fn converse(self: Arc<Self>, socket: TcpStream) -> Result<(), BoxError> {
-        socket.set_nodelay(true)?;
+        wire::tune(&socket)?;
         let tls = TlsAcceptor::from(self.credentials.server.clone());
         let socket = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
         let asker = self.credentials.holder_of(socket.get_ref().1.peer_certificates().unwrap_or_default());

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
@@ -83,7 +83,11 @@ fn marked(error: DataFusionError) -> DataFusionError {
         DataFusionError::Execution(text) => text.contains("timed-out while waiting for the plan"),
         _ => false,
     };
-    if of_link { Error::transient("unreachable", format!("a stage was lost: {error}")).into() } else { error }
+    if of_link {
+        Error::transient(Code::Unreachable, format!("a stage was lost: {error}")).into()
+    } else {
+        error
+    }
 }
 
 #[async_trait]

@@ -3,12 +3,15 @@
 //! A reply is always a `Result`, so a handler's error arrives as it was made. A gRPC status means that
 //! the link failed, and never that the handler did.
 
-use ballpark_error::{Error, Result};
+use std::io;
+
+use ballpark_error::{Code, Error, Result};
 use ballpark_timezone::RELEASE;
 use bytes::{Buf, BufMut, Bytes};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
@@ -30,7 +33,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Postcard does not describe itself, so this must rise whenever any message changes shape.
-pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("15");
+pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("17");
 pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
 /// Names the release of the sender's time zone rules. Nodes that differ in those would put one row in different days.
 pub(crate) const TIME_ZONES_HEADER: HeaderName = HeaderName::from_static("ballpark-time-zones");
@@ -53,6 +56,20 @@ pub(crate) const FRAME_BYTES: u32 = 64 << 10;
 /// for an attack unless told otherwise.
 pub(crate) const MAX_STREAMS: u32 = 8192;
 
+/// For both ends of a connection.
+///
+/// TCP doubles its pause at each retransmission, so a connection that lost a packet to a cut of 15 s stays stuck for
+/// 10 s after it. Pulses do not find that out if they have a connection of their own, or none was due during the cut.
+/// So the kernel is told to give up on it, and the next request opens another.
+pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        const UNACKNOWLEDGED_FOR: std::time::Duration = std::time::Duration::from_secs(5);
+        socket2::SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
+    }
+    socket.set_nodelay(true)
+}
+
 /// Why a request with these headers cannot be understood, if it cannot.
 pub(crate) fn protocol_mismatch(headers: &HeaderMap) -> Option<Status> {
     if let Some(theirs) = headers.get(TIME_ZONES_HEADER).filter(|theirs| *theirs != RELEASE) {
@@ -74,7 +91,7 @@ pub(crate) fn encode<T: Serialize>(message: &T) -> Result<Bytes> {
     let size = postcard::experimental::serialized_size(message).map_err(Error::bug)?;
     if size > MAX_MESSAGE_BYTES {
         let advice = "ask for fewer groups or rows";
-        return Err(Error::user("too_large", format!("a message of {size} bytes is too large; {advice}")));
+        return Err(Error::user(Code::TooLarge, format!("a message of {size} bytes is too large; {advice}")));
     }
     let mut bytes = vec![0; size];
     postcard::to_slice(message, &mut bytes).map_err(Error::bug)?;

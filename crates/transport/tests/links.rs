@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use ballpark_error::{Error, Kind, Result};
-use ballpark_transport::{Credentials, Lease, Peers, Request, Router};
+use ballpark_error::{Code, Error, Kind, Result};
+use ballpark_transport::{Credentials, Extra, Lease, Peers, Request, Router};
 use bytes::Bytes;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -45,7 +46,7 @@ async fn handle(request: Do, lease: Option<Lease>, working: Arc<AtomicUsize>) ->
                 working.fetch_sub(1, SeqCst);
             });
             work.await.unwrap();
-            return Err(Error::transient("lease_lapsed", "stopped"));
+            return Err(Error::transient(Code::LeaseLapsed, "stopped"));
         }
     }
     Ok(Bytes::new())
@@ -145,7 +146,7 @@ async fn empty_and_large_messages_arrive_whole() {
 #[tokio::test]
 async fn errors_cross_unchanged_and_say_nothing_of_the_link() {
     let setup = Setup::new().await;
-    let error = Error::transient("corrupt", "page 7");
+    let error = Error::transient(Code::Corrupt, "page 7");
     assert_eq!(setup.both_ways(&Do::Fail(error.clone())).await, [Err(error.clone()), Err(error)]);
     assert!(!setup.peers.is_silent(&setup.address));
 }
@@ -164,7 +165,7 @@ async fn a_panic_fails_only_its_own_request() {
 async fn another_clusters_node_is_refused() {
     let setup = Setup::new().await;
     let error = Peers::new(&credentials()).call(&setup.address, &Do::Panic).await.unwrap_err();
-    assert!(error.code == "unreachable" && error.message.contains("certificate"), "{error}");
+    assert!(error.code.as_str() == "unreachable" && error.message.contains("certificate"), "{error}");
 }
 
 #[tokio::test]
@@ -175,7 +176,10 @@ async fn trusting_the_node_is_not_enough_to_be_trusted() {
     let authority = Credentials::AUTHORITY_FILE;
     std::fs::copy(ours.path().join(authority), theirs.path().join(authority)).unwrap();
     let stranger = Peers::new(&Credentials::load(&theirs).unwrap());
-    assert_eq!(stranger.call(&setup.address, &Do::Echo(Bytes::new())).await.unwrap_err().code, "unreachable");
+    assert_eq!(
+        stranger.call(&setup.address, &Do::Echo(Bytes::new())).await.unwrap_err().code.as_str(),
+        "unreachable"
+    );
 }
 
 #[tokio::test]
@@ -196,7 +200,7 @@ async fn dropping_tasks_stops_them_and_spares_the_rest() {
     let work = || setup.peers.run(&setup.address, &Do::Work);
     let cancel_many = async {
         tokio::select! {
-            _ = futures::future::join_all((0..200).map(|_| work())) => panic!("tasks ended by themselves"),
+            _ = join_all((0..200).map(|_| work())) => panic!("tasks ended by themselves"),
             () = setup.until_working(201) => setup.until_working(1).await,
         }
     };
@@ -243,7 +247,7 @@ async fn a_dead_node_fails_its_requests() {
     assert!(setup.both_ways(&Do::Echo(Bytes::new())).await.iter().all(Result::is_ok));
     setup.running.shutdown().await;
     for reply in setup.both_ways(&Do::Echo(Bytes::new())).await {
-        assert_eq!(reply.unwrap_err().code, "unreachable");
+        assert_eq!(reply.unwrap_err().code.as_str(), "unreachable");
     }
     assert!(setup.peers.is_silent(&setup.address));
 }
@@ -276,4 +280,69 @@ async fn a_workers_key_does_not_answer_for_a_coordinator() {
         peers.ping(&address).await.unwrap();
         assert_eq!(peers.call(&address, &Confide).await.is_ok(), is_asked);
     }
+}
+
+/// So many nodes, and one that asks them all.
+async fn many(count: usize) -> (Peers, Vec<Setup>) {
+    let credentials = credentials();
+    let nodes = join_all((0..count).map(|_| Setup::with(&credentials))).await;
+    (Peers::new(&credentials), nodes)
+}
+
+fn set_flows(nodes: &[Setup], flows: bool) {
+    nodes.iter().for_each(|node| _ = node.flows[FROM_NODE].send_replace(flows));
+}
+
+#[tokio::test]
+async fn many_nodes_that_answer_late_are_an_overload_and_many_that_are_cut_off_are_none() {
+    let (peers, nodes) = many(12).await;
+    let are_silent = |is_so| nodes.iter().all(|node| peers.is_silent(&node.address) == is_so);
+    let ask_all = || join_all(nodes.iter().map(|node| peers.call(&node.address, &Do::Sleep(Duration::MAX))));
+
+    set_flows(&nodes, false);
+    assert!(ask_all().await.iter().all(Result::is_err) && are_silent(true) && !peers.is_overloaded());
+    set_flows(&nodes, true);
+    eventually(|| are_silent(false)).await;
+    assert!(!peers.is_overloaded(), "nor is the end of a cut");
+
+    let stutter = async {
+        while !peers.is_overloaded() {
+            set_flows(&nodes, false);
+            eventually(|| are_silent(true) || peers.is_overloaded()).await;
+            set_flows(&nodes, true);
+            eventually(|| are_silent(false)).await;
+        }
+    };
+    let keep_asking = async {
+        loop {
+            ask_all().await;
+        }
+    };
+    tokio::select! {
+        _ = keep_asking => {}
+        late = timeout(Duration::from_secs(60), stutter) => late.expect("it was never taken for an overload"),
+    }
+    eventually(|| !peers.is_overloaded()).await;
+}
+
+#[tokio::test]
+async fn with_no_budget_left_only_a_silent_node_is_hedged() {
+    let setup = Setup::new().await;
+    let (peers, address) = (&setup.peers, &setup.address);
+    peers.until_hedge(address, Duration::ZERO).await;
+    // It is spent as of a time to come, so that none is earned back meanwhile.
+    let later = std::time::Instant::now() + Duration::from_secs(3600);
+    while peers.budget().allows(Extra::Hedge, later) {}
+    timeout(Duration::from_millis(500), peers.until_hedge(address, Duration::ZERO)).await.unwrap_err();
+    setup.flows[TO_NODE].send_replace(false);
+    let (task, ()) = tokio::join!(peers.run(address, &Do::Work), peers.until_hedge(address, Duration::MAX));
+    assert!(task.is_err());
+}
+
+#[tokio::test]
+async fn those_who_ask_together_whether_a_node_is_there_share_a_ping() {
+    let (setup, lately) = (Setup::new().await, Duration::from_secs(60));
+    let ask = |_| setup.peers.is_there(&setup.address, lately);
+    assert!(!join_all((0..1000).map(ask)).await.contains(&false));
+    assert!(setup.peers.traffic().sent < 10_000, "{:?}", setup.peers.traffic());
 }

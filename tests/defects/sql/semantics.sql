@@ -69,6 +69,8 @@ SELECT 90000000000000000000::DECIMAL(38, 18) AS x, 'a' AS name FROM range(4);
 SELECT SUM(x) FROM t;
 --: same or refused
 SELECT SUM(x), MAX(name) FROM t;
+--: refused without estimates
+SELECT SUM(x), MAX(name) FROM t;
 
 --: case Q09_a_sum_of_decimals_does_not_wrap[AVG(x), MAX(name)]
 --: load t
@@ -76,6 +78,8 @@ SELECT 90000000000000000000::DECIMAL(38, 18) AS x, 'a' AS name FROM range(4);
 --: refused
 SELECT SUM(x) FROM t;
 --: same or refused
+SELECT AVG(x), MAX(name) FROM t;
+--: refused without estimates
 SELECT AVG(x), MAX(name) FROM t;
 
 -- A correlated total under DISTINCT or another aggregate is right for a key with no partners, or is refused.
@@ -178,9 +182,8 @@ SELECT COUNT(*) FROM orders WHERE weight IN (-0e0, 1, 2, 3, 4);
 --: case Q15_the_empty_grouping_set_alone_has_its_row
 --: load sales --shard-key id
 SALES;
---: same
+--: same with and without estimates
 SELECT SUM(amount), MAX(day) FROM sales GROUP BY ();
---: same or refused
 SELECT SUM(amount), MAX(day) FROM sales GROUP BY GROUPING SETS (());
 
 -- DISTINCT and ORDER BY inside an aggregate are obeyed or refused.

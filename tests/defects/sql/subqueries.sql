@@ -96,3 +96,30 @@ SELECT COUNT(*) FILTER (WHERE (a.id + 1) / b.f > 0), SUM(atan2(b.f, a.f - 1)) FR
 SELECT COUNT(*) FROM t a WHERE f NOT IN (SELECT f::FLOAT FROM t WHERE id < 7);
 SELECT COUNT(*) FROM t a JOIN t b ON a.k IS NOT DISTINCT FROM b.j AND a.j IS NOT DISTINCT FROM b.j;
 SELECT COUNT(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.k IS NOT DISTINCT FROM b.j AND a.j IS NOT DISTINCT FROM b.j);
+
+--: case QG02_an_outer_table_may_have_the_name_of_a_column
+--: load t
+SELECT i AS id, nullif(i % 7, 1) AS k, 'x' || i % 3 AS a, i % 4 AS b, i % 5 AS status, i % 2 = 0 AS public FROM range(30) r(i);
+--: load status
+SELECT i AS id, 's' || i AS name FROM range(8) r(i);
+--: run in both
+CREATE VIEW used AS SELECT * FROM status WHERE EXISTS (SELECT 1 FROM t WHERE status = status.id);
+--: same with and without estimates
+SELECT COUNT(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.id > a.id);
+SELECT COUNT(*) FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.a = a.a AND b.b = a.b AND b.id < a.id);
+SELECT SUM(id) FROM t a WHERE b IN (SELECT k FROM t WHERE a = a.a AND id < 9);
+SELECT name, (SELECT COUNT(*) FROM t WHERE t.status = status.id) FROM status;
+SELECT * FROM used;
+WITH b AS (SELECT id FROM status) SELECT id, (SELECT MAX(id) FROM t WHERE t.b = b.id) FROM b;
+SELECT COUNT(*) FROM t a WHERE id IN (SELECT a.id FROM status a ORDER BY a.name DESC LIMIT 3);
+--: run in both
+DROP VIEW used;
+
+--: case QG02_a_selected_subquery_guards_a_cast
+--: load t
+SELECT i AS id, i % 5 AS k, IF(i % 5 < 2, i::TEXT, 'none') AS s FROM range(30) r(i);
+--: load numeric_kinds
+SELECT i AS k FROM range(2) r(i);
+--: same with and without estimates
+SELECT COUNT(*) FROM (SELECT s, k IN (SELECT k FROM numeric_kinds) AS z FROM t) q WHERE z AND s::INT > 5;
+SELECT id FROM (SELECT *, EXISTS (SELECT 1 FROM numeric_kinds n WHERE n.k = t.k) AS z FROM t) q WHERE z AND s::INT > 5 AND id < 20;

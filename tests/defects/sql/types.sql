@@ -272,6 +272,21 @@ SELECT repeat('a', range) AS s, 3 - range::INT AS n FROM range(7);
 --: same with and without estimates
 SELECT rpad(s, n, '*'), lpad(s, n, '*'), lpad(s, -1, '*'), rpad('a', -2, '*') FROM t;
 
+--: case W72_intervals_are_grouped_and_picked_by_their_length
+--: load t
+SELECT NULLIF(range % 9, 4)::INT AS n, TIMESTAMP '2026-01-01' AS a, a + to_hours(n * 7) AS b FROM range(60);
+--: same with and without estimates
+SELECT hour(s), day(s), COUNT(*), SUM(n) FROM (SELECT n, (b - a) + (b - a) AS s FROM t) q GROUP BY s;
+SELECT hour(s), n % 2, COUNT(DISTINCT n) FROM (SELECT n, (b - a) + (b - a) AS s FROM t) q GROUP BY s, 2, s HAVING hour(s) > 20;
+SELECT hour(s) FROM (SELECT DISTINCT (b - a) + (b - a) AS s FROM t) q;
+SELECT COUNT(*) FROM t GROUP BY CASE WHEN n < 3 THEN INTERVAL '1 day' WHEN n < 6 THEN INTERVAL '24 hours' ELSE INTERVAL '1 month' END;
+SELECT COUNT(*) FROM (SELECT INTERVAL 1 MONTH * n FROM t UNION SELECT INTERVAL 15 DAY * n FROM t) q;
+SELECT COUNT(*) FROM t WHERE n < 0 GROUP BY INTERVAL 1 DAY * n;
+--: same or refused
+SELECT day(GREATEST(INTERVAL 1 MONTH * n, INTERVAL 90 DAY)) FROM t;
+SELECT COUNT(*) FROM t GROUP BY ROLLUP (CASE WHEN n < 3 THEN INTERVAL '1 day' ELSE INTERVAL '24 hours' END);
+SELECT COUNT(*) FROM (SELECT INTERVAL 1 MONTH * n FROM t INTERSECT SELECT INTERVAL 15 DAY * n FROM t) q;
+
 --: case the_extremes_of_intervals_go_by_their_length
 --: load t
 SELECT NULLIF(range, 4)::INT AS n FROM range(60);

@@ -6,11 +6,13 @@ A rule is a generator that takes the history and yields (event, complaint). Its 
 from collections import Counter
 from dataclasses import dataclass
 
-from . import analysts, chores, corrections, coverage, naive, overload, projections, promises
+from . import analysts, chores, corrections, coverage, merges, naive, overload, partners, projections, promises, writers
+from . import many_workers, postings, seasons
 from .history import Event, History
 
 RULES = [*promises.RULES, *coverage.RULES, *analysts.RULES, *chores.RULES, *overload.RULES, naive.stragglers_bite]
-RULES += corrections.RULES + projections.RULES
+RULES += corrections.RULES + projections.RULES + writers.RULES + merges.RULES + partners.RULES
+RULES += many_workers.RULES + postings.RULES + seasons.RULES
 SHOWN = 4
 
 
@@ -42,8 +44,8 @@ def judge(events: list[Event], rules=RULES) -> Report:
         for rule in rules
         for event, complaint in rule(history)
     ]
-    parts = (analysts, chores, corrections, coverage, naive, overload, projections)
-    figures = [line for part in parts for line in part.figures(history)]
+    parts = (analysts, chores, corrections, coverage, merges, naive, overload, partners, projections, writers)
+    figures = [line for part in (*parts, many_workers, postings, seasons) for line in part.figures(history)]
     return Report(_counts(history) + figures, violations)
 
 

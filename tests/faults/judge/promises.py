@@ -40,6 +40,18 @@ def on_two_hosts(history: History):
                 yield found, f"batch {load['batch']} is on {found['hosts']}"
 
 
+def in_two_zones(history: History):
+    """While two zones are up, an acknowledged load is in both."""
+    for zoned, found in product(history.all("zoned"), history.all("load_found")):
+        if len(zones := {zoned["hosts"][host] for host in found["hosts"]}) < 2:
+            # A copy may have been destroyed between the acknowledgment and the search.
+            sent = next(load["at"] for load in history.loads if load["batch"] == found["batch"])
+            harmed = any(it["kind"] == "destroy" and it["at"] <= found["at"] and sent <= it.at("fault_holds")
+                         for it in history.faults)  # fmt: skip
+            if not (harmed and zones):
+                yield found, f"batch {found['batch']} is in {sorted(zones)}"
+
+
 def acknowledged_only_when_safe(history: History):
     """No load is acknowledged with one host, without a quorum of the catalog, or in part."""
     for load in history.loads:
@@ -490,6 +502,7 @@ def _narrower(before: dict, after: dict) -> bool:
 
 RULES = [
     on_two_hosts,
+    in_two_zones,
     acknowledged_only_when_safe,
     loads_go_through,
     copied_again,

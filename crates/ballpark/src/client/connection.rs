@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use arrow_schema::SchemaRef;
 use async_stream::try_stream;
-use ballpark_error::{DISK_FAILED, DISK_STUCK, Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_transport::Backoff;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -56,12 +56,12 @@ impl Coordinator {
     }
 
     pub(super) fn silent(&self) -> Error {
-        Error::transient("unreachable", format!("{} does not answer", self.url))
+        Error::transient(Code::Unreachable, format!("{} does not answer", self.url))
     }
 
     pub(super) fn broken(&self, error: reqwest::Error) -> Error {
         let cause = anyhow::Error::new(error);
-        Error::transient("unreachable", format!("cannot reach {}: {}", self.url, cause.root_cause()))
+        Error::transient(Code::Unreachable, format!("cannot reach {}: {}", self.url, cause.root_cause()))
     }
 }
 
@@ -76,7 +76,7 @@ impl Client {
         }
         let variable = |name| {
             let advice = "`ballpark cluster up` prints it, and keeps it in cluster.json";
-            std::env::var(name).map_err(|_| Error::user("bad_request", format!("set {name}: {advice}")))
+            std::env::var(name).map_err(|_| Error::user(Code::BadRequest, format!("set {name}: {advice}")))
         };
         let urls: Vec<_> = variable("BALLPARK_URL")?.split(',').map(String::from).collect();
         Self::new(&urls, &variable("BALLPARK_TOKEN")?)
@@ -88,11 +88,14 @@ impl Client {
             Ok(url) if matches!(url.scheme(), "http" | "https") => {
                 Ok(Coordinator { url, failed_at: Mutex::default() })
             }
-            _ => Err(Error::user("bad_request", format!("'{text}' is not a URL like http://127.0.0.1:7700"))),
+            _ => Err(Error::user(
+                Code::BadRequest,
+                format!("'{text}' is not a URL like http://127.0.0.1:7700"),
+            )),
         };
         let coordinators: Arc<[_]> = urls.iter().map(coordinator).collect::<Result<_>>()?;
         if coordinators.is_empty() {
-            return Err(Error::user("bad_request", "no coordinator's URL was given"));
+            return Err(Error::user(Code::BadRequest, "no coordinator's URL was given"));
         }
         let mut http = reqwest::Client::builder().no_proxy().pool_idle_timeout(Duration::from_secs(10));
         if let Ok(path) = std::env::var("BALLPARK_CA") {
@@ -161,8 +164,8 @@ impl Client {
                 if error.is_transient() {
                     coordinator.note_failure();
                 }
-                let least_pause = if error.code == "overloaded" { RETRY_AFTER } else { Duration::ZERO };
-                if !repeatable && may_have_begun && UNFIT.contains(&&*error.code) && moves.next().is_some() {
+                let least_pause = if error.code == Code::Overloaded { RETRY_AFTER } else { Duration::ZERO };
+                if !repeatable && may_have_begun && UNFIT.contains(&error.code) && moves.next().is_some() {
                     (query.resume, last) = (None, None);
                 } else if !repeatable && may_have_begun {
                     Err(may_have_happened(error))?;
@@ -192,6 +195,10 @@ impl Client {
         self.ask_any(Method::PUT, &["partitions", &partitions.to_string()]).await.map(drop)
     }
 
+    pub(super) async fn set_copies(&self, copies: u32) -> Result<()> {
+        self.ask_any(Method::PUT, &["copies", &copies.to_string()]).await.map(drop)
+    }
+
     /// The nodes, the tables and their copies, and the running queries that this token may see.
     pub(crate) async fn status(&self) -> Result<ballpark_server::Status> {
         self.ask_any(Method::GET, &["status"]).await?.json().await.map_err(Error::bug)
@@ -201,7 +208,7 @@ impl Client {
     pub(super) async fn schema(&self, table: &str) -> Result<Option<SchemaRef>> {
         match self.ask_any(Method::GET, &["tables", table, "schema"]).await {
             Ok(reply) => reply.json().await.map_err(Error::bug),
-            Err(error) if error.code == "unknown_table" => Ok(None),
+            Err(error) if error.code == Code::UnknownTable => Ok(None),
             Err(error) => Err(error),
         }
     }
@@ -221,7 +228,7 @@ impl Client {
             Ok(Ok(reply)) => {
                 let reply = timeout(patience, unless_refused(coordinator, reply)).await;
                 let reply = reply.unwrap_or_else(|_| Err(coordinator.silent()));
-                (!reply.as_ref().is_err_and(|error| !IN_DOUBT.contains(&error.code.as_str())), reply)
+                (!reply.as_ref().is_err_and(|error| !IN_DOUBT.contains(&error.code)), reply)
             }
         };
         let updates = Box::pin(try_stream! {
@@ -270,7 +277,10 @@ impl Client {
         self.patiently(|coordinator| self.request(coordinator, Method::PUT, path).json(body)).await
     }
 
-    async fn patiently(&self, request: impl Fn(&Coordinator) -> RequestBuilder) -> Result<Response> {
+    pub(super) async fn patiently(
+        &self,
+        request: impl Fn(&Coordinator) -> RequestBuilder,
+    ) -> Result<Response> {
         let mut failures = 0;
         loop {
             let coordinator = self.choose();
@@ -330,15 +340,15 @@ fn retry_backoff() -> Backoff {
 }
 
 /// A coordinator's refusal comes before any work, unless it has one of the first two codes. A proxy's may come after it.
-pub(super) const IN_DOUBT: [&str; 3] = ["outcome_unknown", "catalog_full", "unreachable"];
+pub(super) const IN_DOUBT: [Code; 3] = [Code::OutcomeUnknown, Code::CatalogFull, Code::Unreachable];
 
 /// A statement that fails with one of these has changed nothing, and another coordinator may well do better.
-const UNFIT: [&str; 3] = ["cut_off", DISK_FAILED, DISK_STUCK];
+const UNFIT: [Code; 3] = [Code::CutOff, Code::DiskFailed, Code::DiskStuck];
 
 /// For the failure of a change that has been sent.
 pub(super) fn may_have_happened(error: Error) -> Error {
-    match error.code.as_str() {
-        "unreachable" => error.during("it may have taken effect, so look before you run it again"),
+    match error.code {
+        Code::Unreachable => error.during("it may have taken effect, so look before you run it again"),
         _ => error,
     }
 }
@@ -360,6 +370,6 @@ pub(super) async fn unless_refused(coordinator: &Coordinator, reply: Response) -
     }
     match reply.json::<Refusal>().await {
         Ok(refusal) => Err(refusal.error.into()),
-        Err(_) => Err(Error::transient("unreachable", format!("{} answered {status}", coordinator.url))),
+        Err(_) => Err(Error::transient(Code::Unreachable, format!("{} answered {status}", coordinator.url))),
     }
 }

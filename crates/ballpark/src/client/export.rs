@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_server::{Export, Seal};
 use futures::TryStreamExt;
 use reqwest::Method;
@@ -27,24 +27,34 @@ const ACCESS_LIST: &str = "system.posix_acl_access";
 const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "xlsx", "gz"];
 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
-    if destination.contains("://") && !ballpark_lake::is_remote(&destination) {
-        return Err(Error::user("bad_request", "export to a file, or to s3://, gs:// or az://"));
-    }
-    if Path::new(&destination)
-        .extension()
-        .is_some_and(|it| NOT_PARQUET.iter().any(|other| it.eq_ignore_ascii_case(other)))
-    {
-        let advice = "name it .parquet, or for text use `ballpark query --format csv`";
-        return Err(Error::user("bad_request", format!("an export is Parquet; {advice}")));
-    }
-    // The finished file is renamed to its place, which would put an end to a pipe or a device.
-    if std::fs::metadata(&destination).is_ok_and(|it| !it.is_file()) {
-        return Err(Error::user("bad_file", format!("{destination} is not an ordinary file; name one")));
-    }
+    require_fit(&destination)?;
     let what = match is_sql(client, &what).await {
         true => Export::Sql(super::files::load_named(client, &what).await?),
         false => Export::Table(what),
     };
+    download(client, what, destination).await
+}
+
+fn require_fit(destination: &str) -> Result<()> {
+    if destination.contains("://") && !ballpark_lake::is_remote(destination) {
+        return Err(Error::user(Code::BadRequest, "export to a file, or to s3://, gs:// or az://"));
+    }
+    if Path::new(destination)
+        .extension()
+        .is_some_and(|it| NOT_PARQUET.iter().any(|other| it.eq_ignore_ascii_case(other)))
+    {
+        let advice = "name it .parquet, or for text use `ballpark query --format csv`";
+        return Err(Error::user(Code::BadRequest, format!("an export is Parquet; {advice}")));
+    }
+    // The finished file is renamed to its place, which would put an end to a pipe or a device.
+    if std::fs::metadata(destination).is_ok_and(|it| !it.is_file()) {
+        return Err(Error::user(Code::BadFile, format!("{destination} is not an ordinary file; name one")));
+    }
+    Ok(())
+}
+
+pub(super) async fn download(client: &Client, what: Export, destination: String) -> Result<()> {
+    require_fit(&destination)?;
     let mut failures = 0;
     let (coordinator, mut reply) = loop {
         let coordinator = client.choose_alive(super::upload::SILENCE).await;
@@ -108,7 +118,7 @@ fn write(mut file: Download, destination: &str) -> Result<()> {
     if ballpark_lake::is_remote(destination) {
         return ballpark_lake::upload(destination, file);
     }
-    let unwritable = |error: std::io::Error| Error::user("bad_file", error).during(destination);
+    let unwritable = |error: std::io::Error| Error::user(Code::BadFile, error).during(destination);
     replace(Path::new(destination), &mut file).map_err(unwritable)
 }
 

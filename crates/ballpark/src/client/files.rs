@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_lake::Listing;
 use clap::{CommandFactory, Parser};
 use futures::TryStreamExt;
@@ -51,7 +51,7 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     if !found.found.is_empty() && !only_reads_them {
         let advice = "make a table of it first, with CREATE TABLE AS or `ballpark load`";
         return Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             format!("a file cannot be changed, or named in a view; {advice}"),
         ));
     }
@@ -235,7 +235,7 @@ struct Flags {
 
 fn bad_call(why: impl std::fmt::Display) -> Error {
     Error::user(
-        "unsupported",
+        Code::Unsupported,
         format!("{why}. {OPTIONS_ADVICE}. Folders such as year=2026 give columns anyway"),
     )
 }
@@ -257,7 +257,7 @@ impl Files {
         if reading.filter.as_deref().is_some_and(reads_the_clock) {
             let why = "a file's rows are kept for next time, so they cannot be chosen by the current time";
             return Err(Error::user(
-                "unsupported",
+                Code::Unsupported,
                 format!("{why}; put that condition in the query's WHERE"),
             ));
         }
@@ -266,9 +266,9 @@ impl Files {
         let (whole, folder) = (absolute.to_string_lossy(), absolute.ancestors().find(|it| it.is_dir()));
         let (folder, rest) = whole.split_at(folder.map_or(0, |it| it.to_string_lossy().len()));
         let matches = glob::glob(&(glob::Pattern::escape(folder) + rest))
-            .map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
+            .map_err(|error| Error::user(Code::BadSql, format!("'{pattern}': {error}")));
         if !absolute.exists() && matches?.next().is_none() {
-            return Err(Error::user("not_found", format!("no file matches {}", absolute.display())));
+            return Err(Error::user(Code::NotFound, format!("no file matches {}", absolute.display())));
         }
         Ok(Self {
             stem: stem(&absolute),
@@ -307,7 +307,7 @@ impl Files {
                 self.stem
             );
             return Err(Error::user(
-                "unsupported",
+                Code::Unsupported,
                 format!("only the embedded cluster reads files; {advice}"),
             ));
         }

@@ -4,7 +4,7 @@
 //! and the statement's last update says which of the two came first.
 
 use async_stream::try_stream;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use futures::future::{OptionFuture, pending};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -44,7 +44,7 @@ impl CtrlC {
     pub async fn unless_pressed<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         tokio::select! {
             biased;
-            () = self.pressed(1) => Err(Error::user("cancelled", "cancelled; no further statement was run")),
+            () = self.pressed(1) => Err(Error::user(Code::Cancelled, "cancelled; no further statement was run")),
             outcome = work => Ok(outcome),
         }
     }
@@ -106,7 +106,7 @@ async fn failure_to_cancel(client: Client, query_id: String) -> Error {
 /// Ending the updates closes the connection, which cancels a change that has not begun to commit.
 fn hang_up(why: impl std::fmt::Display) -> Error {
     Error::user(
-        "outcome_unknown",
+        Code::OutcomeUnknown,
         format!("{why}; it may have taken effect, so look before you run it again"),
     )
 }

@@ -21,6 +21,7 @@ mod export;
 mod files;
 mod interrupt;
 mod load;
+mod lost;
 mod query;
 mod shell;
 mod status;
@@ -77,26 +78,14 @@ pub enum Command {
     /// Raise the number of partitions to a power of two, so that more workers share the load. It cannot be lowered
     /// again. Queries and loads carry on while the stored rows are split
     Grow { partitions: u32 },
-    /// Copy every table, as of one snapshot, to a folder. Doing it again fetches only what is new
-    Backup {
-        #[arg(value_parser = local_folder)]
-        dir: PathBuf,
-        /// Replace the folder's backup though every node's data has since been moved to another folder. Not for a copy of a cluster
-        #[arg(long)]
-        moved: bool,
-    },
+    /// Change how many hosts keep each segment. The copies are made or dropped in the background
+    Copies { copies: u32 },
+    /// List the rows of which no copy can be reached, export what is left, or go on without them
+    Lost(lost::Options),
+    /// Copy every table, as of one snapshot, to a folder or a bucket. Doing it again adds a version, and copies only what is new
+    Backup(backup::BackupOptions),
     /// Load the tables of a backup: those named, or all
-    Restore {
-        #[arg(value_parser = local_folder)]
-        dir: PathBuf,
-        tables: Vec<String>,
-        // Gains the rows of a backup that an earlier release's command made. Off because a load that is retried after the
-        // restore would count twice. Turn it on when there is no newer backup. See
-        // journal/bugs/an-earlier-command-drops-load-ids.md.
-        /// Accept a backup that lacks the ids of its loads. Such a load counts twice if it is sent again
-        #[arg(long)]
-        without_load_ids: bool,
-    },
+    Restore(backup::RestoreOptions),
     /// Issue a token and print it. To revoke one, delete its line from the file
     Token {
         /// Whose it is. Queries belong to this name
@@ -142,10 +131,10 @@ impl Command {
             Self::Cancel { query_id } => Client::from_env()?.cancel(&query_id).await,
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
             Self::Grow { partitions } => Client::from_env()?.grow(partitions).await,
-            Self::Backup { dir, moved } => backup::back_up(&announced_client()?, &dir, moved).await,
-            Self::Restore { dir, tables, without_load_ids } => {
-                backup::restore(&announced_client()?, &dir, &tables, without_load_ids).await
-            }
+            Self::Copies { copies } => Client::from_env()?.set_copies(copies).await,
+            Self::Lost(options) => lost::run(&Client::from_env()?, options).await,
+            Self::Backup(options) => backup::back_up(&announced_client()?, options).await,
+            Self::Restore(options) => backup::restore(options).await,
             Self::Token { name, role, group, file } => {
                 Ok(writeln!(stdout(), "{}", Tokens::issue(&file, &name, role, &group)?)?)
             }
@@ -161,14 +150,4 @@ fn announced_client() -> Result<Client> {
         eprintln!("BALLPARK_URL is not set, so this goes to the embedded cluster in {dir}.");
     }
     Ok(client)
-}
-
-/// A backup to `s3://lake/backup` would otherwise seem to succeed, and lie in a local folder called `s3:`.
-fn local_folder(text: &str) -> Result<PathBuf, &'static str> {
-    if ballpark_lake::is_remote(text) {
-        return Err(
-            "a backup is a folder on this machine; copy it to or from a bucket with the store's own tools",
-        );
-    }
-    Ok(text.into())
 }

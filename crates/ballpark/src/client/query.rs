@@ -3,8 +3,8 @@
 use std::io::{self, BufWriter, IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
-use ballpark_finalize::{InView, Largest};
+use ballpark_error::{Code, Error, Result};
+use ballpark_finalize::{InView, Largest, Until, parse_share};
 use futures::TryStreamExt;
 use serde_json::Value;
 
@@ -19,26 +19,32 @@ const ROWS_LOGGED: usize = 3;
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
-    /// Stop once the largest groups are within this relative error, such as 1% [default: run to exact]
-    #[arg(long, value_parser = ballpark_server::parse_share)]
-    pub until: Option<f64>,
-    /// How many of the largest groups that is about: a number, or all
-    #[arg(long, default_value_t)]
-    pub largest: Largest,
+    /// Stop once the largest groups are this close: 1% of each value, ±5 (or +-5), sign, or any of several with commas [default: run to exact]
+    #[arg(long)]
+    pub until: Option<Until>,
+    /// How many of the largest groups that is about: a number, or all [default: 20, or all with --share]
+    #[arg(long)]
+    pub largest: Option<Largest>,
+    /// The share of those groups that is enough, such as 95%
+    #[arg(long, value_parser = parse_share)]
+    pub share: Option<f64>,
+    /// Only these columns must be that close
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    pub columns: Vec<String>,
     /// ndjson prints every update, csv the last [default: table on a terminal, otherwise ndjson]
     #[arg(long)]
     pub format: Option<Format>,
     /// How often each interval should hold the exact answer
-    #[arg(long, value_parser = ballpark_server::parse_share, default_value = "95%")]
+    #[arg(long, value_parser = parse_share, default_value = "95%")]
     pub confidence: f64,
     /// Fix the random order
     #[arg(long)]
     pub seed: Option<u64>,
-    /// How many groups an estimate carries, and how many rows the last table shows
+    /// How many groups an estimate carries, and how many rows the last table shows. An estimate as CSV has them all
     #[arg(long)]
     pub max_rows: Option<usize>,
     /// Read at most this share of an input between updates, for demonstrations
-    #[arg(long, value_parser = ballpark_server::parse_share)]
+    #[arg(long, value_parser = parse_share)]
     pub max_step: Option<f64>,
 }
 
@@ -60,14 +66,20 @@ pub async fn show(client: &Client, sql: &str, options: &Options, ctrl_c: &CtrlC)
     let unless_unread = |written: io::Result<()>| {
         written.or_else(|error| (is_unread(&error) || !only_reads).then_some(()).ok_or(error))
     };
-    let Options { until, largest, confidence, seed, max_rows, max_step, .. } = *options;
+    let Options { until, largest, share, confidence, seed, max_rows, max_step, .. } = *options;
+    let largest = largest.or(share.map(|_| Largest::ALL)).unwrap_or_default();
+    let (share, columns) = (share.unwrap_or(1.0), options.columns.clone());
     let in_view = match (format, &screen) {
         (_, Some(screen)) => InView::First(screen.most_room()),
         (Format::Table, None) => InView::First(ROWS_LOGGED),
         _ => InView::All,
     };
-    let query = Query { until, largest, confidence, seed, max_step, in_view, ..Query::new(sql) };
-    let query = Query { max_rows: max_rows.unwrap_or(query.max_rows.max(largest.count())), ..query };
+    let query =
+        Query { until, largest, share, columns, confidence, seed, max_step, in_view, ..Query::new(sql) };
+    // A file that silently lacked groups would mislead.
+    let wants_every_group = format == Format::Csv && until.is_some();
+    let usual_rows = if wants_every_group { usize::MAX } else { query.max_rows.max(largest.count()) };
+    let query = Query { max_rows: max_rows.unwrap_or(usual_rows), ..query };
 
     let mut last = None;
     let following = async {
@@ -107,7 +119,7 @@ pub async fn show(client: &Client, sql: &str, options: &Options, ctrl_c: &CtrlC)
         () = ctrl_c.pressed(1), if only_reads => last.iter_mut().for_each(|update| update.state = State::Cancelled),
     }
 
-    let cancelled = || Error::user("cancelled", "the query was cancelled");
+    let cancelled = || Error::user(Code::Cancelled, "the query was cancelled");
     let last = last.ok_or_else(cancelled)?;
     match (format, &mut screen) {
         (_, Some(screen)) => {
@@ -161,6 +173,9 @@ fn write_csv(update: &Update) -> io::Result<()> {
     }
     if update.state == State::Stopped {
         eprintln!("This is an estimate, of {} of the {} groups seen.", update.rows.len(), update.groups);
+        if let Some(notice) = &update.notice {
+            eprintln!("{}", super::table::printable_lines(notice));
+        }
     }
     out.flush()
 }

@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use clap::ValueEnum;
 use console::style;
 use rustyline::error::ReadlineError;
@@ -17,7 +17,7 @@ use super::query::{Format, Options, show};
 
 const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it. Tab completes names.
   \d [TABLE]      list the tables, or one table's columns
-  \until 1%|off   stop each query once it is this close
+  \until 1%|off   stop each query once it is this close; also ±5, or sign
   \largest N|all  how many of the largest groups must be that close
   \format NAME    table, ndjson or csv
   \q              leave";
@@ -81,7 +81,7 @@ async fn read_entries(client: &Client, mut options: Options, of_script: Option<C
         let ctrl_c = of_script.clone().map_or_else(CtrlC::listen, Ok)?;
         match obey(client, &entry, &mut options, &ctrl_c).await {
             Err(error) if !interactive => return Err(error),
-            Err(error) if error.code != "cancelled" => complain(&error),
+            Err(error) if error.code != Code::Cancelled => complain(&error),
             _ => {}
         }
     }
@@ -107,17 +107,17 @@ async fn obey(client: &Client, entry: &str, options: &mut Options, ctrl_c: &Ctrl
         [r"\d" | r"\dt"] => show(client, "SHOW TABLES", options, ctrl_c).await?,
         [r"\d", table] => show(client, &format!("DESCRIBE {table}"), options, ctrl_c).await?,
         [r"\until", "off"] => options.until = None,
-        [r"\until", share] => options.until = Some(ballpark_server::parse_share(share)?),
-        [r"\largest", count] => options.largest = count.parse()?,
+        [r"\until", ref rules @ ..] if !rules.is_empty() => options.until = Some(rules.concat().parse()?),
+        [r"\largest", count] => options.largest = Some(count.parse()?),
         [r"\format", name] => {
             options.format =
-                Some(Format::from_str(name, true).map_err(|why| Error::user("bad_request", why))?);
+                Some(Format::from_str(name, true).map_err(|why| Error::user(Code::BadRequest, why))?);
         }
         [r"\?" | r"\h" | r"\help"] => println!("{HELP}"),
         _ => {
             let message =
                 format!(r"the shell has no command {}; \? lists those that it has", entry.trim_end());
-            return Err(Error::user("bad_request", message));
+            return Err(Error::user(Code::BadRequest, message));
         }
     }
     Ok(())

@@ -46,8 +46,14 @@ impl Screen {
 pub fn frame(update: &Update, room: usize, confidence: f64) -> Vec<String> {
     let rows = &update.rows[..update.rows.len().min(room)];
     let columns = update.columns.iter().enumerate();
-    let mut lines =
-        grid(columns.map(|(at, column)| cells(column, rows.iter().map(|row| &row[at]))).collect());
+    let columns = columns.map(|(at, column)| {
+        let mut cells = cells(column, rows.iter().map(|row| &row[at]));
+        if update.is_provisional(at) {
+            cells.texts[0] += " (so far)";
+        }
+        cells
+    });
+    let mut lines = grid(columns.collect());
     let total = update.groups.max(update.rows.len());
     if total > rows.len() {
         let more = format!("… and {} more", thousands(total - rows.len()));

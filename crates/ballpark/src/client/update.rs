@@ -1,7 +1,7 @@
 //! What a client sends and gets back: as much of the JSON of `POST /v1/query` as the terminal needs.
 
 pub use ballpark_cluster::{QueryRequest as Query, State};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value, json};
 
@@ -16,6 +16,9 @@ pub struct Update {
     pub inputs: Vec<(String, f64)>,
     pub unreachable: Vec<u32>,
     pub columns: Vec<Column>,
+    /// For each column, whether it has no bounds and yet may change until it is exact. Empty if none does.
+    #[serde(default)]
+    pub provisional: Vec<bool>,
     pub rows: Vec<Vec<Cell>>,
     /// How many groups there are so far, of which `rows` may be only the first.
     pub groups: usize,
@@ -35,6 +38,11 @@ impl Update {
             Some(failure) => Err(failure.into()),
             None => Ok(Self { line, ..update }),
         }
+    }
+
+    /// Whether a column shows plain values that may yet change.
+    pub fn is_provisional(&self, column: usize) -> bool {
+        self.state != State::Exact && self.provisional.get(column) == Some(&true)
     }
 
     /// This update's state, and the rest from an earlier line.
@@ -76,7 +84,7 @@ impl From<Value> for Cell {
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Failure {
-    pub code: String,
+    pub code: Code,
     pub message: String,
     /// Whether another coordinator, or a later attempt, may succeed.
     pub transient: bool,
@@ -84,7 +92,7 @@ pub struct Failure {
 
 impl From<Failure> for Error {
     fn from(Failure { code, message, transient }: Failure) -> Self {
-        if transient { Self::transient(&code, message) } else { Self::user(&code, message) }
+        if transient { Self::transient(code, message) } else { Self::user(code, message) }
     }
 }
 

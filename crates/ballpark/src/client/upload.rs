@@ -12,7 +12,7 @@ use arrow::ipc::writer::StreamWriter;
 use arrow_schema::{Schema, SchemaRef};
 pub use ballpark_cluster::Loaded;
 use ballpark_cluster::Publish;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_server::{FILES_KEY, ImportLine, ImportRequest, Sources};
 use futures::TryStreamExt;
 use reqwest::{Body, Method, RequestBuilder};
@@ -31,13 +31,17 @@ const BATCHES_AHEAD: usize = 4;
 /// Sending everything again is dear, so a load bears more silence than a query does.
 pub(super) const SILENCE: Duration = Duration::from_secs(5);
 
-/// The shard key and time column apply if the load creates the table.
+/// The shard key, time column and primary key apply if the load creates the table.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Load {
     #[serde(skip)]
     pub table: String,
     pub shard_key: Option<String>,
     pub time_column: Option<String>,
+    #[serde(serialize_with = "as_csv", skip_serializing_if = "Vec::is_empty")]
+    pub primary_key: Vec<String>,
+    #[serde(flatten)]
+    pub upsert: Option<UpsertOptions>,
     /// A fresh one if `None`.
     pub load_id: Option<String>,
     /// These eight are as in [`ballpark_cluster::LoadRequest`].
@@ -50,6 +54,21 @@ pub struct Load {
     pub part_of: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub adds_columns: bool,
+}
+
+/// As in [`ballpark_cluster::Upsert`]. `upsert` is always true.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct UpsertOptions {
+    pub upsert: bool,
+    pub version_column: Option<String>,
+    pub operation_column: Option<String>,
+    pub whole_deletions: bool,
+    pub compares_deletions: bool,
+    pub mirrors: bool,
+}
+
+fn as_csv<S: serde::Serializer>(names: &[String], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_str(&names.iter().map(|name| ballpark_sql::quoted(name)).collect::<Vec<_>>().join(","))
 }
 
 /// The rows of a load. The iterator runs on a thread of its own, and may block.
@@ -117,7 +136,7 @@ impl Client {
                     reply => reply.map_err(|error| coordinator.broken(error))?,
                 };
                 match unless_refused(coordinator, reply).await {
-                    Err(error) if error.is_transient() && !IN_DOUBT.contains(&&*error.code) => Ok(Err(error)),
+                    Err(error) if error.is_transient() && !IN_DOUBT.contains(&error.code) => Ok(Err(error)),
                     reply => {
                         reply?.json::<serde_json::Value>().await.map(Ok).map_err(|it| coordinator.broken(it))
                     }
@@ -169,7 +188,7 @@ impl Client {
                 Ok(Ok(Ok(done))) => return Ok(done),
                 // The workers have tried the store for long enough.
                 Ok(Ok(Err(error))) | Err(error)
-                    if error.is_transient() && error.code != "store_unreachable" =>
+                    if error.is_transient() && error.code != Code::StoreUnreachable =>
                 {
                     error
                 }

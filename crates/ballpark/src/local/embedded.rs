@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
@@ -50,7 +50,7 @@ impl Embedded {
         }
         let complaint = holder.wait_with_output()?.stderr;
         let complaint = String::from_utf8_lossy(&complaint);
-        let error = Error::user("node_failed", complaint.trim().trim_start_matches("error: "));
+        let error = Error::user(Code::NodeFailed, complaint.trim().trim_start_matches("error: "));
         Err(error.during("BALLPARK_URL is not set, and the embedded cluster did not start"))
     }
 }
@@ -109,7 +109,8 @@ fn folder() -> Result<PathBuf> {
     let variable = |name| std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
     let data = || variable("XDG_DATA_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/share")));
     let dir = variable("BALLPARK_HOME").or_else(|| Some(data()?.join("ballpark")));
-    let dir = dir.ok_or_else(|| Error::user("bad_settings", "set BALLPARK_HOME to a folder for its data"))?;
+    let dir =
+        dir.ok_or_else(|| Error::user(Code::BadSettings, "set BALLPARK_HOME to a folder for its data"))?;
     Ok(std::path::absolute(dir)?)
 }
 
@@ -118,6 +119,7 @@ fn one_worker(dir: &Path) -> Up {
         folder: Folder { dir: dir.into() },
         workers: 1,
         hosts: None,
+        zones: None,
         coordinators: 1,
         copies: 1,
         catalog: CatalogKind::Embedded,

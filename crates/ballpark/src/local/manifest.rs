@@ -14,7 +14,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::{Spare, replace_file};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,9 @@ pub struct Node {
     pub name: String,
     pub role: Role,
     pub host: String,
+    /// Only a worker is told its own. For the other nodes it says which would fail together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Of its latest process.
     pub pid: u32,
     pub data_dir: PathBuf,
@@ -130,7 +133,7 @@ pub fn put_back(dir: &Path, text: &[u8]) -> Result<()> {
 
 fn no_cluster(dir: &Path) -> Error {
     Error::user(
-        "no_cluster",
+        Code::NoCluster,
         format!("there is no cluster in {}; `ballpark cluster up` makes one", dir.display()),
     )
 }
@@ -180,7 +183,7 @@ impl Manifest {
             Err(error) if error.kind() == ErrorKind::NotFound => return Err(no_cluster(dir)),
             text => text?,
         };
-        let malformed = |error| Error::user("bad_settings", format!("{}: {error}", path.display()));
+        let malformed = |error| Error::user(Code::BadSettings, format!("{}: {error}", path.display()));
         serde_json::from_slice(&text).map_err(malformed)
     }
 
@@ -201,7 +204,7 @@ impl Manifest {
     }
 
     pub fn find(&self, name: &str) -> Result<usize> {
-        let unknown = || Error::user("unknown_node", format!("cluster.json lists no node {name}"));
+        let unknown = || Error::user(Code::UnknownNode, format!("cluster.json lists no node {name}"));
         self.nodes.iter().position(|node| node.name == name).ok_or_else(unknown)
     }
 
@@ -215,6 +218,7 @@ impl Manifest {
             name,
             role,
             host: host.unwrap_or(own_host),
+            zone: None,
             pid: 0,
             data_dir,
             port: 0,
@@ -236,6 +240,13 @@ impl Manifest {
             };
             each.iter().take(1).flatten().filter(is_common).flatten().cloned().collect()
         })
+    }
+
+    /// The zone for a worker on this host: that of its other workers, or else the one that has the fewest.
+    pub fn zone_for(&self, host: &str) -> Option<String> {
+        let zoned = || self.with_role(Role::Worker).filter(|worker| worker.zone.is_some());
+        let size = |of: &Node| zoned().filter(|worker| worker.zone == of.zone).count();
+        zoned().min_by_key(|worker| (worker.host != host, size(worker)))?.zone.clone()
     }
 
     pub fn credentials(&self) -> PathBuf {
@@ -274,6 +285,7 @@ impl Manifest {
                 let threads = (3 * cores()).div_ceil(2 * self.with_role(Role::Worker).count()).min(cores());
                 let join = list(Role::Coordinator, Node::address);
                 flags.extend([("host", node.host.clone()), ("join", join), ("threads", threads.to_string())]);
+                flags.extend(node.zone.clone().map(|zone| ("zone", zone)));
                 if self.with_role(Role::Worker).filter(|other| other.host == node.host).count() > 1 {
                     flags.push(("cache-dir", self.dir.join("cache").join(&node.host).display().to_string()));
                 }

@@ -15,7 +15,7 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_transport::{Credentials, Peers};
 use futures::future::{join_all, try_join_all};
 use serde_json::json;
@@ -68,6 +68,9 @@ pub enum ClusterCommand {
         /// The simulated host to put it on [default: a new one]
         #[arg(long)]
         host: Option<String>,
+        /// The simulated zone to put it in [default: its host's, or else the one with the fewest workers]
+        #[arg(long)]
+        zone: Option<String>,
     },
     /// Stop every node at once. The data stays
     Down(Folder),
@@ -100,6 +103,9 @@ pub struct Up {
     /// How many simulated hosts to deal the workers over [default: one each]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     hosts: Option<u32>,
+    /// How many simulated zones to deal the hosts over [default: none]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    zones: Option<u32>,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     coordinators: u32,
     /// How many hosts keep each segment, as far as there are hosts
@@ -144,7 +150,7 @@ impl ClusterCommand {
                 let within =
                     if lacks_others(&cluster, cluster.find(&name)?) { FAIL_WITHIN } else { START_WITHIN };
                 match start(&folder.dir, &name, within).await {
-                    Err(error) if error.code == "not_ready" => {
+                    Err(error) if error.code == Code::NotReady => {
                         eprintln!("{error}");
                         Ok(())
                     }
@@ -156,9 +162,10 @@ impl ClusterCommand {
                 process::drain(&cluster, &cluster.nodes[cluster.find(&name)?]).await
             }
             Self::Restart(Folder { dir }) => restart(&dir).await,
-            Self::Add { folder, host } => {
+            Self::Add { folder, host, zone } => {
                 let (lock, mut cluster) = (manifest::lock(&folder.dir)?, Manifest::read(&folder.dir)?);
                 let added = cluster.add(Role::Worker, host);
+                cluster.nodes[added].zone = zone.or_else(|| cluster.zone_for(&cluster.nodes[added].host));
                 launch(lock, &mut cluster, &[added], UP_WITHIN, false).await?;
                 println!("{}", cluster.nodes[added].name);
                 Ok(())
@@ -174,7 +181,7 @@ impl Up {
         fs::create_dir_all(dir)?;
         let lock = manifest::lock(dir)?;
         let mut cluster = match Manifest::read(dir) {
-            Err(error) if error.code == "no_cluster" => self.describe()?,
+            Err(error) if error.code == Code::NoCluster => self.describe()?,
             found => found?,
         };
         let is_stopping =
@@ -183,7 +190,7 @@ impl Up {
         if !process::ended(&cluster, &stopping, STOP_WITHIN).await {
             let message =
                 "a node has been asked to stop, and has yet to; try again once its queries have ended";
-            return Err(Error::transient("node_running", message));
+            return Err(Error::transient(Code::NodeRunning, message));
         }
         let dying: Vec<_> = cluster.nodes.iter().filter(|node| process::is_dying(node)).collect();
         process::ended(&cluster, &dying, DEATH_TAKES).await;
@@ -207,7 +214,7 @@ impl Up {
     fn describe(&self) -> Result<Manifest> {
         let workers = self.workers;
         if self.partitions.is_some_and(|partitions| !partitions.is_power_of_two()) {
-            return Err(Error::user("bad_settings", "--partitions must be a power of two"));
+            return Err(Error::user(Code::BadSettings, "--partitions must be a power of two"));
         }
         let dir = std::path::absolute(&self.folder.dir)?;
         let tokens =
@@ -227,11 +234,14 @@ impl Up {
             dir,
             moved: None,
         };
-        for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
-            cluster.add(Role::Catalog, None);
+        let zone_of = |host: u32| self.zones.map(|zones| format!("zone-{}", host % zones));
+        for member in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
+            let added = cluster.add(Role::Catalog, None);
+            cluster.nodes[added].zone = zone_of(member);
         }
-        for _ in 0..self.coordinators {
+        for coordinator in 0..self.coordinators {
             let added = cluster.add(Role::Coordinator, None);
+            cluster.nodes[added].zone = zone_of(coordinator);
             cluster.nodes[added].flags.clone_from(&self.coordinator_flag);
             cluster.nodes[added].flags.extend(self.partitions.map(|count| format!("--partitions={count}")));
             let layout = if self.layout == Layout::Auto { "auto" } else { "fixed" };
@@ -241,7 +251,9 @@ impl Up {
             }
         }
         for worker in 0..workers {
-            cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));
+            let host = worker % self.hosts.unwrap_or(workers);
+            let added = cluster.add(Role::Worker, Some(format!("host-{host}")));
+            cluster.nodes[added].zone = zone_of(host);
         }
         Ok(cluster)
     }
@@ -301,7 +313,7 @@ async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
     let (lock, mut cluster) = (manifest::lock(dir)?, Manifest::read(dir)?);
     let node = cluster.find(name)?;
     if !process::ended(&cluster, &[&cluster.nodes[node]], DEATH_TAKES).await {
-        return Err(Error::user("node_running", format!("{name} is running already")));
+        return Err(Error::user(Code::NodeRunning, format!("{name} is running already")));
     }
     launch(lock, &mut cluster, &[node], within, false).await
 }
@@ -323,7 +335,7 @@ async fn launch(
         if (0..cluster.nodes.len()).any(|at| !cluster.nodes[at].retired && !nodes.contains(&at)) {
             let message =
                 "this folder has been copied or moved, so first start all of it, with `ballpark cluster up`";
-            return Err(Error::user("copied_cluster", message));
+            return Err(Error::user(Code::CopiedCluster, message));
         }
     }
     for &node in nodes {
@@ -367,12 +379,12 @@ async fn serves_or_has_left(
 ) -> Result<Option<usize>> {
     let node = &cluster.nodes[at];
     match timeout(within, process::ready(cluster, node, child)).await {
-        Ok(Err(error)) if error.code == "retired" => Ok(Some(at)),
+        Ok(Err(error)) if error.code == Code::Retired => Ok(Some(at)),
         Ok(ready) => ready.map(|()| None),
         Err(_) => {
             let message =
                 format!("{} runs but does not serve yet. {}", node.name, process::last_words(cluster, node));
-            Err(Error::transient("not_ready", message))
+            Err(Error::transient(Code::NotReady, message))
         }
     }
 }
@@ -387,7 +399,7 @@ async fn settle_in(
     let refuse = |why: String| {
         let message =
             format!("{} is a copy of {}, or was moved from there, {why}", copy.dir.display(), from.display());
-        Err(Error::user("copied_cluster", message))
+        Err(Error::user(Code::CopiedCluster, message))
     };
     if may_have_run {
         let (here, there) = (json!(copy.dir), json!(from));
@@ -439,7 +451,7 @@ async fn claim_port(claims: &mut Claims, node: &Node) -> Result<u16> {
         if node.role == Role::Catalog {
             let message =
                 format!("{} needs ports {} and {}, and one is in use", node.name, node.port, node.port + 1);
-            return Err(Error::transient("no_ports", message));
+            return Err(Error::transient(Code::NoPorts, message));
         }
     }
     claims.claim_any(node.role.ports())
@@ -502,7 +514,7 @@ async fn require_members(cluster: &Manifest) -> Result<()> {
         while !answers_with_quorum(&access, &member.address()).await {
             if began.elapsed() > ANSWER_WITHIN {
                 let message = format!("{} does not answer, so no other member can be restarted", member.name);
-                return Err(Error::transient("nodes_stopped", message));
+                return Err(Error::transient(Code::NodesStopped, message));
             }
             tokio::time::sleep(FAIL_WITHIN).await;
         }
@@ -519,7 +531,7 @@ async fn require_workers(cluster: &Manifest) -> Result<()> {
             silent.iter().map(async |worker| timeout(ANSWER_WITHIN / 5, peers.ping(&worker.address())).await);
         let answers = join_all(answers).await;
         let mut failures = answers.iter().flatten().filter_map(|answer| answer.as_ref().err());
-        let mismatch = failures.find(|error| error.code == "protocol_mismatch").cloned();
+        let mismatch = failures.find(|error| error.code == Code::ProtocolMismatch).cloned();
         silent = silent
             .into_iter()
             .zip(answers)
@@ -531,7 +543,7 @@ async fn require_workers(cluster: &Manifest) -> Result<()> {
         }
         if began.elapsed() > ANSWER_WITHIN {
             let message = format!("{} does not answer, so a coordinator might not come back", silent[0].name);
-            return Err(mismatch.unwrap_or(Error::transient("nodes_stopped", message)));
+            return Err(mismatch.unwrap_or(Error::transient(Code::NodesStopped, message)));
         }
         tokio::time::sleep(FAIL_WITHIN).await;
     }
@@ -546,7 +558,7 @@ fn require_others(cluster: &Manifest, node: usize) -> Result<()> {
     let (name, stopped) =
         (&cluster.nodes[node].name, Vec::from_iter(stopped.map(|node| &*node.name)).join(", "));
     let message = format!("{name} might not come back without {stopped}; first run `ballpark cluster up`");
-    Err(Error::user("nodes_stopped", message))
+    Err(Error::user(Code::NodesStopped, message))
 }
 
 async fn down(dir: &Path) -> Result<()> {

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use rand::seq::SliceRandom;
 use socket2::SockRef;
 
@@ -75,7 +75,7 @@ impl Claims {
         candidates.shuffle(&mut rand::rng());
         self.claim_among(candidates, count).ok_or_else(|| {
             let advice = "check `ulimit -n`, or remove the folders of old clusters";
-            Error::user("no_ports", format!("found no free loopback port; {advice}"))
+            Error::user(Code::NoPorts, format!("found no free loopback port; {advice}"))
         })
     }
 

@@ -11,7 +11,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use ballpark_cluster::{has_joined, has_marks};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::free_bytes;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -140,7 +140,7 @@ pub async fn ready(cluster: &Manifest, node: &Node, mut child: Child) -> Result<
         return Ok(());
     }
     let (name, status) = (&node.name, child.wait().await?);
-    let code = if status.code() == Some(RETIRED_STATUS.into()) { "retired" } else { "node_failed" };
+    let code = if status.code() == Some(RETIRED_STATUS.into()) { Code::Retired } else { Code::NodeFailed };
     Err(Error::user(code, format!("{name} did not start ({status}). {}", last_words(cluster, node))))
 }
 
@@ -207,5 +207,5 @@ async fn end(cluster: &Manifest, nodes: &[&Node], drains: bool) -> Result<()> {
             return Ok(());
         }
     }
-    Err(Error::transient("node_stuck", "some nodes are still running, even after SIGKILL"))
+    Err(Error::transient(Code::NodeStuck, "some nodes are still running, even after SIGKILL"))
 }

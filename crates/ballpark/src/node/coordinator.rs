@@ -90,9 +90,24 @@ pub struct CoordinatorCommand {
     /// A place such as s3://bucket/folder, from which workers may load with their own credentials. May be repeated
     #[arg(long, env = "BALLPARK_ALLOW_SOURCE", value_name = "PLACE", value_delimiter = ',')]
     allow_source: Vec<String>,
-    /// For how long a replaced snapshot can still be read and resumed, and so keeps its files
-    #[arg(long, env = "BALLPARK_HISTORY_SECONDS", default_value_t = 900, value_parser = 1..=30 * 86_400)]
-    history_seconds: i64,
+    // Has each worker move its own share of a backup's bytes, which otherwise all pass through a coordinator and the command.
+    // Off because it lends the workers' credentials to every admin. Turn it on for any backup in a bucket. See
+    // journal/backups-keep-their-versions.md.
+    /// A place such as s3://bucket/backups, where workers may write and read backups with their own credentials. May be repeated
+    #[arg(long, env = "BALLPARK_ALLOW_BACKUP", value_name = "PLACE", value_delimiter = ',')]
+    allow_backup: Vec<String>,
+    /// For how long a replaced snapshot can still be read and resumed, and so keeps its files [default: 900]
+    #[arg(long, env = "BALLPARK_HISTORY_SECONDS", value_parser = 1..=30 * 86_400)]
+    history_seconds: Option<i64>,
+    /// For how long an earlier version of a table can be read and restored [default: a day, or --history-seconds if that is given, but no longer than --purge-seconds]
+    #[arg(long, env = "BALLPARK_VERSIONS_SECONDS", value_parser = 0..=366 * 86_400)]
+    versions_seconds: Option<i64>,
+    /// How long after its deletion a row's segment is built again without it, at the latest
+    #[arg(long, env = "BALLPARK_PURGE_SECONDS", default_value_t = 6 * 86_400)]
+    purge_seconds: u32,
+    /// A segment is built again sooner once this percentage of its rows is deleted
+    #[arg(long, env = "BALLPARK_PURGE_PERCENT", default_value_t = 20, value_parser = 1..=100)]
+    purge_percent: i64,
     /// For how long a worker may be silent before its copies are made again elsewhere
     #[arg(long, env = "BALLPARK_AWAY_SECONDS", default_value_t = 60)]
     away_seconds: u32,
@@ -108,12 +123,15 @@ pub struct CoordinatorCommand {
     /// For how long a projection that the cluster has built may go unread before it is dropped
     #[arg(long, env = "BALLPARK_UNUSED_SECONDS", default_value_t = 7 * 86_400)]
     unused_seconds: u64,
+    /// The most rows of a table that every worker keeps for joins; a larger one is stored beside the rows that join it [default: 64000000]
+    #[arg(long, env = "BALLPARK_REPLICATED_ROWS")]
+    replicated_rows: Option<u64>,
     /// The most MiB that the groups of all running queries may take [default: an eighth of the machine]
     #[arg(long, env = "BALLPARK_QUERY_MEMORY")]
     query_memory: Option<u32>,
     // Gains cache hits where the data outgrows memory. The one run (305 answers in 90 s, against 154 in 120
-    // s, in docs/disks.md) had a common order of slices that is now gone, and the gain has not been measured
-    // since. Off until workers are short of memory, since it leaves the other copies idle and cold. Force it
+    // s, in journal/checks/beyond-memory.md) also had queries share their samples, so the gain by itself is not
+    // known. Off until workers are short of memory, since it leaves the other copies idle and cold. Force it
     // on if the data is known not to fit. See journal/bugs/i14-shared-samples.md.
     /// Whether each partition is read at one holder, where queries find what others have read [default: while workers are short of memory]
     #[arg(long, env = "BALLPARK_SHARE_READS")]
@@ -190,6 +208,8 @@ impl CoordinatorCommand {
         } else {
             Backend::Etcd(catalog_access(&self.node.credentials, self.etcd.clone())?)
         };
+        // Whoever has asked for deleted rows to leave the disks sooner does not want them kept for a day.
+        let usual_versions_seconds = self.history_seconds.unwrap_or(86_400).min(self.purge_seconds.into());
         Ok(CoordinatorOptions {
             name: self.node.name.clone(),
             exact_limits: self.memory.exact_limits(),
@@ -201,11 +221,12 @@ impl CoordinatorCommand {
                 partitions: self.partitions.unwrap_or(FIRST_PARTITIONS),
                 copies: self.copies,
             },
-            history: Duration::from_secs(self.history_seconds.unsigned_abs()),
+            history: Duration::from_secs(self.history_seconds.unwrap_or(900).unsigned_abs()),
             allow_one_host: self.allow_one_host,
             trust_catalog: self.trust_catalog,
             new_cluster: self.new_cluster,
             allowed_sources: Places::new(&self.allow_source)?,
+            backup_places: Places::new(&self.allow_backup)?,
             share_reads: self.share_reads,
             query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),
             layout: LayoutOptions {
@@ -215,9 +236,15 @@ impl CoordinatorCommand {
                     0.0
                 },
                 unused_after: Duration::from_secs(self.unused_seconds),
+                replicated_rows: self.replicated_rows,
             },
             upkeep: UpkeepOptions {
                 partition_rows: self.partition_rows.or(self.partitions.is_none().then_some(PARTITION_ROWS)),
+                purge_percent: self.purge_percent.unsigned_abs(),
+                keep_versions: Duration::from_secs(
+                    self.versions_seconds.unwrap_or(usual_versions_seconds).unsigned_abs(),
+                ),
+                purge_after: Duration::from_secs(self.purge_seconds.into()),
                 away_after: Duration::from_secs(self.away_seconds.into()),
                 bytes_per_second: self.repair_rate.unsigned_abs() << 20,
             },

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use ballpark_catalog::EtcdAccess;
 use ballpark_cluster::Role;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_server::Tokens;
 use ballpark_transport::Credentials;
 use serde::{Deserialize, Serialize};
@@ -44,7 +44,7 @@ impl CredentialsCommand {
     pub fn run(self) -> Result<()> {
         if self.dir.join(Credentials::KEY_FILE).exists() {
             let message = format!("{} holds credentials already; name a new folder", self.dir.display());
-            return Err(Error::user("bad_settings", message));
+            return Err(Error::user(Code::BadSettings, message));
         }
         let tokens = self.generate()?;
         eprintln!("The credentials are in {}. These tokens are not shown again:", self.dir.display());
@@ -79,7 +79,7 @@ pub fn catalog_access(credentials: &Path, members: Vec<String>) -> Result<EtcdAc
     let read = |file| {
         let path = credentials.join(CATALOG_FOLDER).join(file);
         fs::read_to_string(&path)
-            .map_err(|error| Error::user("bad_credentials", format!("{}: {error}", path.display())))
+            .map_err(|error| Error::user(Code::BadCredentials, format!("{}: {error}", path.display())))
     };
     Ok(EtcdAccess {
         members,

@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use ballpark_memory::RepeatedWork;
 use nix::time::ClockId;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
@@ -17,6 +18,8 @@ use tokio::time::sleep;
 pub const KEEP_FREED: Duration = Duration::from_secs(10);
 /// The same, where many workers share a machine.
 pub const KEEP_FREED_IF_CROWDED: Duration = Duration::from_secs(1);
+/// A load would clear gigabytes again each time. On virtual machines that took a sixth of its work.
+const LONGER_IF_WANTED: u32 = 12;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const GLANCE: Duration = Duration::from_millis(50);
@@ -33,9 +36,10 @@ pub async fn return_memory(keep_freed: Duration) -> Infallible {
     loop {
         idle_looks = if is_busy_for(LOOK_EVERY).await { 0 } else { idle_looks.saturating_add(1) };
         let is_long_idle = IDLE_LOOKS.contains(&idle_looks) && idle_looks.is_multiple_of(IDLE_STEP);
+        let is_wanted = RepeatedWork::is_under_way() && ballpark_memory::is_plentiful();
+        let is_due = given_back.elapsed() >= keep_freed * if is_wanted { LONGER_IF_WANTED } else { 1 };
         // The work that was seen may have been cancelled since.
-        if is_long_idle || idle_looks == 0 && given_back.elapsed() >= keep_freed && is_busy_for(GLANCE).await
-        {
+        if is_long_idle || idle_looks == 0 && is_due && is_busy_for(GLANCE).await {
             _ = spawn_blocking(ballpark_memory::give_back).await;
             given_back = Instant::now();
         }

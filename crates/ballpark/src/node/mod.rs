@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ballpark_cluster::ExactLimits;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::create_synced_folder;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
@@ -67,6 +67,7 @@ impl MemoryFlags {
         if let Some(mebibytes) = self.memory {
             ballpark_memory::limit_to((mebibytes as usize) << 20);
         }
+        ballpark_memory::choose_page_size();
     }
 
     fn exact_limits(&self) -> ExactLimits {
@@ -94,7 +95,7 @@ impl AddressFlags {
         let bound = listener.local_addr()?;
         if bound.ip().is_unspecified() && self.advertise.is_none() {
             return Err(Error::user(
-                "bad_settings",
+                Code::BadSettings,
                 format!("nobody can connect to {bound}; add --advertise"),
             ));
         }
@@ -114,16 +115,16 @@ fn occupy(dir: &Path) -> Result<File> {
     // It looks like a new worker's, and the sweep would take all its files for orphans.
     if dir.join(ballpark_cluster::Backup::LIST_FILE).exists() {
         let advice = "give the node a folder of its own, and run `ballpark restore`";
-        return Err(Error::user("bad_settings", format!("{} holds a backup; {advice}", dir.display())));
+        return Err(Error::user(Code::BadSettings, format!("{} holds a backup; {advice}", dir.display())));
     }
     let open = || create_synced_folder(dir).and_then(|()| File::open(dir));
     let folder = open().map_err(|error| Error::from(error).during(format!("opening {}", dir.display())))?;
-    let taken = |_| Error::user("bad_settings", format!("another node is using {}", dir.display()));
+    let taken = |_| Error::user(Code::BadSettings, format!("another node is using {}", dir.display()));
     folder.try_lock().map_err(taken)?;
     Ok(folder)
 }
 
-/// `BALLPARK_LOG` chooses what is logged: `debug`, say, or `ballpark_cluster=debug,info`.
+/// `BALLPARK_LOG` chooses what is logged: `debug`, say, or `ballpark_query=debug,info`.
 fn start_logging(name: &str) {
     let filter = EnvFilter::try_from_env("BALLPARK_LOG").unwrap_or_else(|_| "warn,ballpark=info".into());
     let logs = tracing_subscriber::fmt().json().flatten_event(true).with_span_list(false);

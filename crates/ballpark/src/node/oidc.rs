@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_server::{OidcOptions, Role, parse_role};
 
 use super::credentials::coordinators_key;
@@ -78,6 +78,6 @@ impl OidcFlags {
 
 fn parse_grant(text: &str) -> Result<(String, Role)> {
     let (grantee, role) =
-        text.rsplit_once('=').ok_or_else(|| Error::user("bad_settings", "write GROUP=ROLE"))?;
+        text.rsplit_once('=').ok_or_else(|| Error::user(Code::BadSettings, "write GROUP=ROLE"))?;
     Ok((grantee.into(), parse_role(role)?))
 }

@@ -28,6 +28,9 @@ pub struct WorkerCommand {
     /// The machine that this runs on. Copies go to different hosts, so the workers of one machine must agree
     #[arg(long, env = "BALLPARK_HOST")]
     host: String,
+    /// The rack or availability zone of that machine. Copies go to different zones [default: each host is its own]
+    #[arg(long, env = "BALLPARK_ZONE")]
+    zone: Option<String>,
     /// The HOST:PORT at which some coordinators listen for nodes, with commas
     #[arg(long, env = "BALLPARK_JOIN", value_delimiter = ',', default_value = "127.0.0.1:7701")]
     join: Vec<String>,
@@ -58,10 +61,10 @@ impl WorkerCommand {
         (self.threads / 4).clamp(2, 8)
     }
 
-    /// A coordinator or a catalog member may share the machine. Where its cores are few, the threads that compute would
+    /// A coordinator or a catalog member may share the machine. Where its cores are few or its workers many, the threads that compute would
     /// leave those too little to answer a burst of queries in time. Call this before any thread starts, so that all inherit it.
     pub fn give_way_to_other_nodes(&self) {
-        if cores() <= FEW_CORES {
+        if cores() <= FEW_CORES || self.crowded {
             // SAFETY: it takes and returns plain integers.
             unsafe { nix::libc::nice(NICENESS) };
         }
@@ -73,6 +76,7 @@ impl WorkerCommand {
             addresses,
             memory,
             host,
+            zone,
             join,
             cache_dir,
             threads,
@@ -88,6 +92,7 @@ impl WorkerCommand {
         let options = WorkerOptions {
             name: node.name,
             host,
+            zone: zone.filter(|zone| !zone.is_empty()),
             address,
             cache_dir: cache_dir.unwrap_or(node.data_dir.join("cache")),
             dir: node.data_dir,

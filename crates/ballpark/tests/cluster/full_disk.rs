@@ -98,7 +98,7 @@ fn compaction_stops_at_the_reserve_and_goes_on_when_there_is_room() -> Result<()
         disk.fill_until(RESERVE + 2 * MIB)?;
         harness.cluster.up_again()?;
         eventually("some are merged", || Ok(segments()? < 64))?;
-        harness.check(TOTALS)?;
+        harness.check_both_paths(TOTALS)?;
         // The mirrors of the catalog are not optional, and take a few pages.
         eventually("the reserve is whole", || Ok(disk.free()? >= RESERVE - MIB / 4))?;
         assert!(segments()? > 32);
@@ -106,7 +106,7 @@ fn compaction_stops_at_the_reserve_and_goes_on_when_there_is_room() -> Result<()
         disk.empty()?;
         eventually("all are merged", || Ok(segments()? == 32))?;
         assert!(each_is_on(3, harness, &[])?);
-        harness.check(TOTALS)
+        harness.check_both_paths(TOTALS)
     })
 }
 
@@ -126,7 +126,7 @@ fn rebalancing_leaves_the_reserve_to_repair() -> Result<()> {
         assert_eq!(moved()?, 0);
         disk.empty()?;
         eventually("the new worker has its share", || Ok(moved()? >= 24))?;
-        harness.check(TOTALS)
+        harness.check_both_paths(TOTALS)
     })
 }
 
@@ -151,5 +151,22 @@ fn on_a_full_disk_joins_are_answered_loads_are_refused_and_nodes_restart() -> Re
         disk.empty()?;
         harness.load("t", &rows(0..100_000), "")?;
         harness.check(JOIN)
+    })
+}
+
+#[test]
+fn the_cache_leaves_half_of_the_reserve() -> Result<()> {
+    on_small_disk("--workers 4 --hosts 4 --copies 2 --layout fixed", |harness, disk| {
+        harness.load(
+            "t",
+            "SELECT i, (hash(i) >> 24)::BIGINT AS k FROM range(600000) r(i)",
+            "--shard-key i",
+        )?;
+        harness.load("facts", "SELECT n, n % 600000 AS i FROM range(1000000) r(n)", "--shard-key n")?;
+        disk.fill_until(RESERVE / 2 + MIB)?;
+        harness.check("SELECT COUNT(*), SUM(t.k) FROM facts f JOIN t ON t.i = f.i")?;
+        // Workers that look at the same instant each overstep by a file.
+        ensure!(disk.free()? > RESERVE / 2 - 2 * MIB, "{} bytes are free", disk.free()?);
+        Ok(())
     })
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use ballpark_larkspur::{DataSet, Part, Table, write_parquet};
 use ballpark_referee::{Client, Cluster, Coverage, DuckDb, Oracle, Question, State};
@@ -110,6 +110,20 @@ impl Harness {
     /// Requires a stream that keeps the contract and ends in DuckDB's answer.
     pub fn check(&self, sql: &str) -> Result<()> {
         self.client().answer(sql).with_context(|| sql.to_owned())?.must_answer(sql, &self.duckdb)
+    }
+
+    /// The exact-only path goes first, and so is the one to meet any damage that a read mends.
+    pub fn check_both_paths(&self, sql: &str) -> Result<()> {
+        let last = self.client().query(json!({"sql": sql, "without": ["estimates"]}))?.finish()?;
+        ensure!(last.state == State::Exact, "{sql} ended as {:?}", last.extra);
+        last.table.must_answer(sql, &self.duckdb)?;
+        self.check(sql)
+    }
+
+    /// Has both engines run a statement that changes rows.
+    pub fn change(&self, sql: &str) -> Result<()> {
+        self.client().answer(sql).with_context(|| sql.to_owned())?;
+        self.duckdb.execute(sql)
     }
 
     pub fn question(&self, name: &str, sql: &str) -> Result<Question> {

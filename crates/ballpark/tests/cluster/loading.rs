@@ -26,7 +26,7 @@ fn an_acknowledged_load_is_on_three_hosts_and_survives_two() -> Result<()> {
     {
         harness.cluster.kill(&node.name)?;
     }
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn among_many_partitions_only_a_table_without_time_stays_whole_for_longer() -> R
     assert_eq!(hosts(&harness, &[])?.len(), 1);
     harness.load("t", &rows(0..300_000), LAYOUT)?;
     assert_eq!(hosts(&harness, &[])?.len(), 1 + 128);
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn loads_go_round_dead_and_paused_workers_but_never_onto_one_host() -> Result<()
     harness.cluster.kill("worker-2")?;
     let refusal = harness.load("t", &rows(400_000..400_010), "").unwrap_err().to_string();
     assert!(refusal.contains("must be on 2 hosts"), "{refusal}");
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -75,7 +75,7 @@ fn a_worker_lost_with_its_disk_in_mid_load_costs_the_client_nothing() -> Result<
         loading.join().expect("the load panicked").map(drop)
     })?;
     assert_eq!(attempts.try_iter().count(), 1);
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -91,10 +91,10 @@ fn racing_loads_with_one_id_count_once() -> Result<()> {
     assert_eq!(outcomes.iter().filter(|loaded| !loaded.repeated).count(), 1);
     assert!(outcomes.iter().all(|loaded| loaded.rows == 300_000));
     assert_eq!(hosts(&harness, &[])?.len(), 32, "the losers left files");
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
-/// The pause comes when some parcels are done and others not begun, and lasts until the sweep has taken their files.
+/// The pause comes when some builds are done and others not begun, and lasts until the sweep has taken their files.
 #[test]
 fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() -> Result<()> {
     let flags = "--workers 3 --coordinators 2 --partitions 256 --coordinator-flag=--history-seconds=1";
@@ -113,7 +113,7 @@ fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() 
     thread::scope(|scope| {
         let sleeper = scope.spawn(|| load_through(&urls[0], &large, "large"));
         // It stands still while the files are counted, so it cannot commit between the count and the pause.
-        eventually("some parcels are done", || {
+        eventually("some builds are done", || {
             for _ in 0..500 {
                 cluster.pause("coordinator-0")?;
                 if hosts(&harness, &[])?.len() > 40 {
@@ -156,7 +156,7 @@ fn a_load_must_agree_with_the_tables_layout() -> Result<()> {
     harness.load("t", &rows(0..10), "--shard-key K")?;
     assert!(refusal("--shard-key v").contains("the shard key of t is k, not v"));
     assert!(refusal("--time-column day").contains("the time column of t is none, not day"));
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 fn ipc_stream(file: &Path) -> Result<Vec<u8>> {

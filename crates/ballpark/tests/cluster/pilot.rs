@@ -1,10 +1,10 @@
 //! Plans follow what filters really leave: in their shapes, in their order, and in the segments that they read.
 
 use anyhow::{Context, Result, ensure};
-use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
 use crate::harness::Harness;
+use crate::widening::{IN_STEPS, check_without};
 
 /// Sales come in three loads, a year in each. The calendar has a last day with no key.
 fn start() -> Result<Harness> {
@@ -27,9 +27,7 @@ fn start() -> Result<Harness> {
 
 /// Requires DuckDB's answer, and returns the plan.
 fn check(harness: &Harness, sql: &str) -> Result<String> {
-    harness.check(sql)?;
-    let lines = harness.client().answer(&format!("EXPLAIN {sql}"))?.rows.concat();
-    Ok(lines.iter().filter_map(Value::as_str).collect::<Vec<_>>().join("\n"))
+    check_without(harness, sql, &[])
 }
 
 fn sampled_rows(plan: &str) -> Result<u64> {
@@ -48,8 +46,10 @@ fn a_filter_on_a_dimension_rules_out_segments_of_its_facts() -> Result<()> {
             "{sales} JOIN days d ON d.day = s.day JOIN days e ON e.week = d.week WHERE e.day % 2900 = 500"
         ),
     ] {
-        let plan = check(&harness, &sql)?;
-        ensure!(sampled_rows(&plan)? <= 300_000, "{plan}");
+        for without in [&[], IN_STEPS] {
+            let plan = check_without(&harness, &sql, without)?;
+            ensure!(sampled_rows(&plan)? <= 300_000, "{plan}");
+        }
     }
     // No day passes; the sales with no such day are wanted too; and so is the day with no key.
     check(&harness, &format!("{sales} JOIN days d ON d.day = s.day WHERE d.year % 100 = 77"))?;
@@ -75,13 +75,17 @@ fn the_shape_of_a_join_and_its_place_follow_what_a_filter_leaves() -> Result<()>
         )
     };
     for (colour, shape, is_first) in [("green", "broadcast", true), ("red", "partitioned lookup", false)] {
-        let plan = check(&harness, &sql(colour))?;
+        check(&harness, &sql(colour))?;
+        let plan = check_without(&harness, &sql(colour), IN_STEPS)?;
         let mut joins = plan.lines().filter(|line| line.starts_with("join")).enumerate();
         let (place, join) = joins.find(|(_, join)| join.contains("p.id")).context("no join of parts")?;
         ensure!(join.contains(shape) && (place == 0) == is_first, "{plan}");
     }
 
-    let ask = |request| harness.client().query(request);
+    let ask = |mut request: Value| {
+        request["without"] = IN_STEPS.into();
+        harness.client().query(request)
+    };
     let updates: Vec<_> = ask(json!({"sql": sql("green"), "max_step": 0.1}))?.collect::<Result<_>>()?;
     let early = updates.iter().find(|it| !it.table.rows.is_empty()).context("no estimate")?;
     let resumed = ask(json!({"sql": sql("green"), "max_step": 0.1, "resume": early.resume}))?.finish()?;
@@ -93,7 +97,8 @@ fn a_large_side_is_filtered_by_its_own_dimensions_before_it_moves() -> Result<()
     let harness = start()?;
     let sql = "SELECT COUNT(*), SUM(a.v * b.v) FROM sales a JOIN sales b ON b.part % 300000 = a.part \
                JOIN parts p ON p.id = b.id WHERE p.name LIKE 'green%'";
-    let plan = check(&harness, sql)?;
+    check(&harness, sql)?;
+    let plan = check_without(&harness, sql, IN_STEPS)?;
     ensure!(plan.contains("\n  join on b.id = ") || plan.contains("\n  join on CAST(p.id"), "{plan}");
     ensure!(!plan.contains("shuffled") && !plan.contains("partitioned"), "{plan}");
     Ok(())

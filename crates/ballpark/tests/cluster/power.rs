@@ -107,7 +107,7 @@ fn an_acknowledged_load_outlives_whatever_was_not_synced() -> Result<()> {
     trust_the_catalog(&harness)?;
     for (worker, other) in [("worker-0", "worker-1"), ("worker-1", "worker-0")] {
         ["coordinator-0", worker].iter().try_for_each(|node| cluster.start(node))?;
-        harness.check(TOTALS).with_context(|| format!("without {other}"))?;
+        harness.check_both_paths(TOTALS).with_context(|| format!("without {other}"))?;
         cluster.down()?;
     }
     Ok(())

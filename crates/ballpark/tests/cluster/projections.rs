@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use ballpark_referee::{Oracle, State};
+use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
 use crate::files::{eventually, files_of};
@@ -194,26 +194,6 @@ fn a_deletion_by_its_own_columns_leaves_a_projection_current() -> Result<()> {
     check_all(&harness)
 }
 
-#[test]
-fn a_query_that_has_shown_nothing_turns_to_its_projection_once_that_is_built() -> Result<()> {
-    let harness = start("")?;
-    let workers = ["worker-0", "worker-1", "worker-2"];
-    workers.iter().try_for_each(|worker| harness.cluster.kill(worker))?;
-    run(&harness, CREATE)?;
-    // It lists too many pairs ever to end.
-    let sql = "SELECT COUNT(*) FROM orders o JOIN accounts a ON a.id = o.account JOIN orders p ON p.g = o.g \
-               WHERE (o.v * p.id + a.w) % 7 = 0 HAVING COUNT(*) < 0";
-    let mut updates = harness.client().query(json!({"sql": sql}))?;
-    let reads = || anyhow::Ok(run(&harness, "SHOW PROJECTIONS")?[0][4].clone());
-    updates.next().context("no first line")??;
-    assert_eq!(reads()?, 0);
-    workers.iter().try_for_each(|worker| harness.cluster.start(worker))?;
-    eventually("it was read", || {
-        Ok(updates.next().context("it ended")??.state == State::Running && reads()? == 1)
-    })?;
-    Ok(())
-}
-
 /// Only the table can count its ids. So the accounts are measured, and then the projection is weighed again.
 #[test]
 fn what_a_pilot_finds_of_a_partner_does_not_upset_a_plan_that_has_absorbed_it() -> Result<()> {
@@ -306,10 +286,15 @@ fn the_cluster_builds_what_is_asked_for_on_any_coordinator_and_drops_what_is_not
     let second =
         ballpark_referee::Client::new(harness.cluster.urls()?[1..].into(), &harness.cluster.token()?)?;
     for _ in 0..5 {
-        second.answer(SERVED[0])?;
+        // The first is read as columns, and wishes only to be dealt. Its region would show in the copy.
+        second.answer(NOT_SERVED[0])?;
+        second.query(json!({"sql": SERVED[0], "without": ["joined_columns"]}))?.finish()?;
     }
-    until_current(&harness)?;
-    ensure!(is_served(&harness, SERVED[0])?);
+    // A table is dealt at once, and that may have lapsed unused by the time that the copy is built.
+    let plan = |sql: &str| crate::side_files::plan(&harness, sql, &[]);
+    eventually("it was dealt", || Ok(plan(NOT_SERVED[0])?.contains("dealt at random")))?;
+    eventually("it was built", || Ok(plan(SERVED[0])?.contains("already joined")))?;
+    ensure!(!plan(NOT_SERVED[0])?.contains("already joined"));
     harness.check(SERVED[0])?;
-    eventually("it was dropped", || Ok(states(&harness)?.is_empty()))
+    eventually("they were dropped", || Ok(states(&harness)?.is_empty()))
 }

@@ -55,7 +55,7 @@ fn start(harness: &Harness, nodes: &[&str]) -> Result<()> {
 
 fn answers(harness: &Harness) -> Result<()> {
     eventually("a coordinator serves", || Ok(harness.client().get("/readyz").is_ok()))?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 pub fn trust_the_catalog(harness: &Harness) -> Result<()> {
@@ -81,10 +81,10 @@ fn a_load_outlives_a_rollback_at_the_instant_of_its_acknowledgment_and_the_loss_
         crash(&harness, &["coordinator-0", lost])?;
         old.put_back()?;
         harness.cluster.start("coordinator-0")?;
-        harness.check(TOTALS).with_context(|| format!("without {lost}"))?;
+        harness.check_both_paths(TOTALS).with_context(|| format!("without {lost}"))?;
         harness.cluster.start(lost)?;
         harness.cluster.run(&["load", "t", &file[0].to_string_lossy(), "--load-id", &round.to_string()])?;
-        harness.check(TOTALS).context("after the load was repeated")?;
+        harness.check_both_paths(TOTALS).context("after the load was repeated")?;
     }
     Ok(())
 }
@@ -108,9 +108,9 @@ fn either_catalog_catches_up_past_a_checkpoint_and_files_that_were_swept() -> Re
         harness.cluster.down()?;
         old.put_back()?;
         harness.cluster.up_again()?;
-        harness.check(TOTALS).context(kind)?;
+        harness.check_both_paths(TOTALS).context(kind)?;
         harness.load("t", &rows(3000..4000), "")?;
-        harness.check(TOTALS).context(kind)?;
+        harness.check_both_paths(TOTALS).context(kind)?;
     }
     Ok(())
 }
@@ -130,7 +130,7 @@ fn a_damaged_mirror_is_made_again_and_can_stand_in_for_a_lost_catalog() -> Resul
     harness.cluster.down()?;
     restore_from_mirror(&harness, "worker-0")?;
     harness.cluster.up_again()?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 /// The workers that are up have no mirror, so nothing can tell the coordinator of the load until another returns.
@@ -197,9 +197,9 @@ fn a_fork_is_found_out_and_an_operator_can_choose_a_history() -> Result<()> {
     restore_from_mirror(&harness, "worker-2")?;
     trust_the_catalog(&harness)?;
     harness.cluster.up_again()?;
-    harness.check(TOTALS)?;
+    harness.check_both_paths(TOTALS)?;
     harness.load("t", &rows(2000..3000), "")?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! Lookups that decode only part of a table still find every partner: those that seek the right side by key,
-//! and those that sift the left by the keys that were gathered.
+//! Lookups find every partner: those that send keys to their owners, and those that sift the left side by the keys that
+//! were gathered.
 
 use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::files::eventually;
 use crate::harness::Harness;
 
-const SEEKING: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
+const PARTITIONED: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
 
 /// Some of `account` are NULL, some have no partner, and one is hot. It is narrower than the key that it joins.
 const ORDERS: &str = "SELECT (hash(i) % 60000)::BIGINT AS k, i % 3 AS g, (hash(i, 2) % 1000)::INTEGER AS v,
@@ -16,8 +16,7 @@ const ORDERS: &str = "SELECT (hash(i) % 60000)::BIGINT AS k, i % 3 AS g, (hash(i
     'a' || account AS name, (k % 500)::INTEGER AS of_key,
     TIMESTAMP '2026-01-01' + to_seconds((hash(i, 3) % 900000)::BIGINT) AS placed FROM range(500000) r(i)";
 
-/// Accounts come in three loads, whose keys partly overlap. The last is small. No key repeats in `uniques`,
-/// which can therefore be held in a directory.
+/// Accounts come in three loads, whose keys partly overlap. The last is small. No key repeats in `uniques`.
 fn start() -> Result<Harness> {
     let harness = Harness::start("--workers 3 --copies 1")?;
     harness.load("orders", ORDERS, "--shard-key k")?;
@@ -63,7 +62,7 @@ pub fn each_kind(table: &str, on: &str) -> [String; 4] {
 }
 
 #[test]
-fn a_sought_table_yields_every_partner() -> Result<()> {
+fn a_partitioned_table_yields_every_partner() -> Result<()> {
     let harness = start()?;
     let joins = [
         ("accounts", "a.id = o.account"),
@@ -75,12 +74,12 @@ fn a_sought_table_yields_every_partner() -> Result<()> {
         ("names", "a.name = o.name"),
     ];
     for sql in joins.into_iter().flat_map(|(table, on)| each_kind(table, on)) {
-        check(&harness, &sql, &SEEKING, "sought")?;
+        check(&harness, &sql, &PARTITIONED, "partitioned")?;
     }
     Ok(())
 }
 
-/// Workers hand an index or a directory on from one edition of a table to the next.
+/// Workers hand an index on from one edition of a table to the next.
 #[test]
 fn a_lookup_has_the_rows_of_its_own_snapshot() -> Result<()> {
     let harness = Harness::start("--workers 2")?;
@@ -91,7 +90,8 @@ fn a_lookup_has_the_rows_of_its_own_snapshot() -> Result<()> {
         let accounts = format!("SELECT i AS id, ({w})::INTEGER AS w, i % 5 AS u FROM range({keys}) r(i)");
         harness.load("accounts", &accounts, "--shard-key id")
     };
-    let check_both = || check(&harness, &sql, &SEEKING, "sought").and(check(&harness, &sql, &[], "cached"));
+    let check_both =
+        || check(&harness, &sql, &PARTITIONED, "partitioned").and(check(&harness, &sql, &[], "cached"));
     let segments = || {
         let status: Value = serde_json::from_str(&harness.client().get("/v1/status")?)?;
         anyhow::Ok(
@@ -115,10 +115,10 @@ fn a_lookup_has_the_rows_of_its_own_snapshot() -> Result<()> {
     eventually("they were merged", || Ok(segments()? < Some(large + 4)))?;
     check_both()?;
 
-    // A directory of a later snapshot is no use to an earlier one.
-    check(&harness, other, &SEEKING, "sought")?;
+    // An index of a later snapshot is no use to an earlier one.
+    check(&harness, other, &PARTITIONED, "partitioned")?;
     assert_eq!(
-        ask(json!({"sql": other, "without": SEEKING, "resume": token}))?.finish()?.table.rows,
+        ask(json!({"sql": other, "without": PARTITIONED, "resume": token}))?.finish()?.table.rows,
         at_first
     );
 
@@ -142,9 +142,11 @@ fn a_selective_filter_changes_the_shape() -> Result<()> {
     harness.load("accounts", "SELECT i AS id, i % 1000 AS w FROM range(1500000) r(i)", "--shard-key id")?;
     let uncached = &["cached_lookups"][..];
     for (below, without, shape) in [
-        (900, &[][..], "cached"),
-        (10, &[], "gathered"),
-        (900, uncached, "sought"),
+        (900, &[][..], "joined columns"),
+        (10, &[], "joined columns"),
+        (900, &["joined_columns"], "cached"),
+        (10, &["joined_columns"], "gathered"),
+        (900, uncached, "partitioned"),
         (220, uncached, "partitioned"),
     ] {
         let sql =
@@ -165,7 +167,8 @@ fn a_cached_lookup_is_whole_beside_a_gathered_one_with_outliers() -> Result<()> 
     harness.load("kinds", "SELECT i AS g, i + 1 AS factor FROM range(3) r(i)", "")?;
     let sql = "SELECT SUM(a.fee * k.factor) FROM orders o JOIN accounts a ON a.id = o.account \
                JOIN kinds k ON k.g = o.g WHERE a.w = 0";
-    check(&harness, sql, &[], "gathered")
+    check(&harness, sql, &[], "joined columns")?;
+    check(&harness, sql, &["joined_columns"], "gathered")
 }
 
 #[test]

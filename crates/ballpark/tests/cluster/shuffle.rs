@@ -87,6 +87,124 @@ fn check_every_kind(flags: &str) -> Result<()> {
     Ok(())
 }
 
+/// Both sides are summed by key at their owners, under labels of texts and NULLs that are few or many.
+#[test]
+fn sides_that_are_summed_by_key_are_exact() -> Result<()> {
+    let groups = [
+        "t.g, b.g",
+        "b.k % 7, CASE WHEN b.v % 3 > 0 THEN 'a text of some length ' || b.v % 3 END",
+        "NULLIF(LEFT(t.name, 2), 'k1'), NULLIF(RIGHT(b.name, 2), '11')",
+        "t.g, b.g + 1",
+    ];
+    for flags in ["--workers 3", "--workers 2 --worker-flag=--shuffle-memory=0"] {
+        let harness = start(flags)?;
+        for (groups, condition) in groups.into_iter().zip(["", "AND b.g <= t.g", "", "AND b.g = t.g"]) {
+            let sql = format!(
+                "SELECT {groups}, COUNT(*), SUM(t.v * b.v), AVG(t.v / 3 - b.v) \
+                 FROM trips t JOIN bids b ON b.k = t.k {condition} GROUP BY 1, 2"
+            );
+            check(&harness, request(&sql, &[]))?;
+        }
+    }
+    Ok(())
+}
+
+/// Left to pace itself, a join samples both sides, and then reads them again with the right side whole.
+#[test]
+fn a_join_that_restarts_counts_each_pair_once() -> Result<()> {
+    let harness = Harness::start("--workers 2 --partitions 2")?;
+    for (table, rows) in [("trips", 1_500_000), ("bids", 1_400_000)] {
+        let rows = format!(
+            "SELECT i AS id, (hash(i, {rows}) % 20000)::BIGINT AS k, i % 100 * IF(i % 9973 = 0, 50, 1) AS v \
+             FROM range({rows}) r(i)"
+        );
+        harness.load(table, &rows, "--shard-key id")?;
+    }
+    let sql = "SELECT COUNT(*), SUM(t.v), SUM(b.v) FROM trips t JOIN bids b ON b.k = t.k";
+    let mut request = request(sql, &["outlier_search"]);
+    request["max_step"] = Value::Null;
+    let first = read_until(&mut harness.client().query(request.clone())?, Update::states_an_interval)?;
+    ensure!(first.inputs.values().all(|&read| read < 1.0), "at {:?}", first.inputs);
+    ensure!(!check(&harness, request)?.contains("gathering"), "outliers were searched for");
+    Ok(())
+}
+
+/// The two sides' keys have different ranges, so some left rows lie outside every cell. Some sums outgrow 32 bits.
+#[test]
+fn keys_that_are_summed_and_indexed_by_cell_are_exact() -> Result<()> {
+    for flags in ["--workers 3", "--workers 2 --worker-flag=--shuffle-memory=0"] {
+        let harness = Harness::start(flags)?;
+        for (table, rows, first) in [("trips", 120_000, -25), ("bids", 40_000, -20)] {
+            let rows = format!(
+                "SELECT i AS id, NULLIF({first} + (hash(i, {rows}) % 90)::INTEGER, 7) AS lane, i % 3 AS g,
+                    TIMESTAMP '1970-01-01' + to_hours(24 * {first} + i * 7 % 1000) AS sent, ['spot', 'contract'][1 + i % 2] AS kind,
+                    i % 1000 * IF(i % 5000 = 0 OR i % 1000 = 999, 10000000, 1) AS v FROM range({rows}) r(i)"
+            );
+            harness.load(table, &rows, "--shard-key id")?;
+        }
+        let on = "b.lane = t.lane AND CAST(b.sent AS DATE) = CAST(t.sent AS DATE)";
+        let by = |groups: &str, join: &str| {
+            format!(
+                "SELECT {groups}, COUNT(*), SUM(t.v - b.v), AVG(t.g / 3) FROM trips t {join} bids b ON {on} \
+                 WHERE t.sent >= DATE '1969-12-10' GROUP BY 1, 2"
+            )
+        };
+        let folded =
+            [by("b.kind, t.kind", "JOIN"), by("t.lane, b.g", "JOIN"), by("t.lane, t.g", "LEFT JOIN")];
+        for sql in folded.iter().chain(&every_kind(on)[2..]) {
+            for (step, without) in
+                [(json!(0.1), &[][..]), (Value::Null, &[]), (json!(0.5), &["parcel_packing"])]
+            {
+                let mut request = request(sql, without);
+                request["max_step"] = step;
+                harness.client().query(request)?.finish()?.table.must_answer(sql, &harness.duckdb)?;
+            }
+            let plan = harness.client().query(request(&format!("EXPLAIN {sql}"), &[]))?.finish()?.table.rows;
+            ensure!(json!(plan).to_string().contains("shuffled ripple"), "{sql} was not shuffled");
+        }
+    }
+    Ok(())
+}
+
+/// Once it is usable, its left side is read again in one scan. The owners keep the right side.
+#[test]
+fn a_join_that_ends_with_a_plain_scan_sends_its_right_side_once() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    let (trips, bids) = (3_000_000, 700_000);
+    for (table, rows) in [("trips", trips), ("bids", bids)] {
+        let rows = format!(
+            "SELECT i AS id, (hash(i, {rows}) % 20000)::BIGINT AS k, 100 + i % 10 AS v FROM range({rows}) r(i)"
+        );
+        harness.load(table, &rows, "--shard-key id")?;
+    }
+    let sql = "SELECT AVG(t.v + b.v) FROM trips t JOIN bids b ON b.k = t.k";
+    let mut request = request(sql, &[]);
+    (request["max_step"], request["seed"]) = (Value::Null, json!(1));
+    let mut updates = harness.client().query(request)?;
+    let sampled = read_until(&mut updates, Update::states_an_interval)?;
+    let exact = updates.finish()?;
+    exact.table.must_answer(sql, &harness.duckdb)?;
+    let read = |update: &Update| update.extra["rows_read"].as_u64().context("no rows");
+    ensure!(sampled.inputs["b"] == 1.0 && read(&sampled)? > bids, "at {:?}", sampled.inputs);
+    ensure!(read(&exact)? == read(&sampled)? + trips, "{} rows, then {}", read(&sampled)?, read(&exact)?);
+    Ok(())
+}
+
+#[test]
+fn a_side_is_broadcast_only_while_that_costs_less_than_a_shuffle() -> Result<()> {
+    for (workers, bids, shape) in
+        [(3, "true", "broadcast"), (16, "true", "shuffled"), (16, "b.v < 20", "broadcast")]
+    {
+        let harness = start(&format!("--workers {workers} --partitions 32"))?;
+        let sql = SQL.replace("GROUP BY", &format!("WHERE {bids} GROUP BY"));
+        let plan =
+            json!(harness.client().query(json!({"sql": format!("EXPLAIN {sql}")}))?.finish()?.table.rows);
+        ensure!(plan.to_string().contains(shape), "on {workers} workers: {plan}");
+        harness.client().query(json!({"sql": sql}))?.finish()?.table.must_answer(&sql, &harness.duckdb)?;
+    }
+    Ok(())
+}
+
 /// An inner, a left, a semi and an anti join.
 fn every_kind(on: &str) -> [String; 4] {
     let measures = "t.g, COUNT(*), SUM(t.v)";
@@ -106,23 +224,24 @@ fn a_hot_key_on_either_side_floods_no_owner() -> Result<()> {
     // counts. Of the left rows with that key, some have a partner at every owner, some at one, and some at none.
     let on_the_right = "b.hot = t.id % 4000 AND t.id % 8 = 7 AND b.id < (t.v - 500) * (t.v % 7)";
     for sql in ["b.id = t.hot AND b.v < t.v", on_the_right].into_iter().flat_map(every_kind) {
-        // For the fullest range and then the busiest worker, how many times the mean it has.
+        // The fullest range's share of the rows, and how many times the mean the busiest worker has. A worker that
+        // has lately been slow owns nothing, so there may be fewer than eight ranges.
         let imbalance = |without: &[&str]| {
             let analysis =
                 check(&harness, request(&sql, &[without, &["key_filters", "parcel_packing"]].concat()))?;
             let number = |words| number_after(words, &analysis);
-            let of_a_range = number("fullest joined")? / number("a range averages")?;
+            let of_a_range = number("fullest joined")? / number("a range averages")? / number("shuffle:")?;
             // A worker that is slow for a moment loses its range to a neighbour, which then has two.
             let of_a_worker = number("busiest received")? / number("the mean is")?;
             anyhow::Ok((of_a_range, of_a_worker, number("ranges moved")?))
         };
         let (range, worker, moves) = imbalance(&[])?;
         ensure!(
-            range < 2.0 && worker < 2.0 + moves.min(1.0),
+            range < 0.25 && worker < 2.0 + moves.min(1.0),
             "{sql}: {range} and {worker}, with {moves} moves"
         );
         let (range, ..) = imbalance(&["hot_key_splitting"])?;
-        ensure!(range >= 2.0, "{sql} floods nobody even unsplit: {range}");
+        ensure!(range >= 0.25, "{sql} floods nobody even unsplit: {range}");
     }
     Ok(())
 }
@@ -159,10 +278,11 @@ fn rows_without_a_partner_stay_at_home() -> Result<()> {
 }
 
 /// The heaviest left keys have no partner, so their rows are deferred. An interval must allow for them all the same.
+/// `ABS` hides the range of the right keys, by which their senders would know that and drop them.
 #[test]
 fn rows_stay_at_home_while_both_sides_are_sampled_and_no_estimate_changes() -> Result<()> {
     let harness = start("--workers 3")?;
-    let sql = "SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON b.k + 3 = t.few AND b.name <> t.name";
+    let sql = "SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON ABS(b.k) + 3 = t.few AND b.name <> t.name";
     let first = |without| {
         let mut request = request(sql, without);
         (request["max_step"], request["seed"]) = (json!(0.02), json!(7));
@@ -194,7 +314,7 @@ fn a_join_that_spills_goes_on_estimating_and_ends_exact() -> Result<()> {
     Ok(())
 }
 
-/// Every worker both sends and owns. An inner join loses one while both sides are partly read and parcels are
+/// Every worker both sends and owns. An inner join loses one while both sides are partly read and blocks are
 /// everywhere, and another once the right side is whole and its filters are out.
 fn survive(harm: impl Fn(&Harness, &str) -> Result<()>) -> Result<()> {
     let harness = start("--workers 4 --copies 3")?;
@@ -230,7 +350,7 @@ fn in_small_rounds(sql: &str) -> Value {
     request
 }
 
-/// Merging nodes then take over their children's parcels, and are lost with them.
+/// Merging nodes then take over their children's blocks, and are lost with them.
 #[test]
 fn a_join_under_a_merge_tree_is_exact_whoever_is_lost() -> Result<()> {
     let harness = start("--workers 40 --partitions 64")?;
@@ -260,6 +380,6 @@ fn paused_workers_are_done_without() -> Result<()> {
 }
 
 #[test]
-fn a_worker_that_comes_back_has_lost_its_parcels_and_nothing_else() -> Result<()> {
+fn a_worker_that_comes_back_has_lost_its_blocks_and_nothing_else() -> Result<()> {
     survive(|harness, worker| harness.cluster.kill(worker).and_then(|()| harness.cluster.start(worker)))
 }

@@ -62,6 +62,50 @@ fn until_waits_for_as_many_of_the_largest_groups_as_were_asked_for() -> Result<(
 }
 
 #[test]
+fn a_scorecard_stops_for_a_share_of_its_groups_and_some_of_its_columns() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    let rows = "SELECT IF(i % 100000 = 0, 9, i % 9) AS g, (hash(i) % 1000)::INTEGER AS v, 'lane ' || g AS name,
+        IF(g > 0, 'n' || hash(i) % 50, NULL) AS note, TIMESTAMP '2026-01-01' + to_seconds(i) AS seen FROM range(1000000) r(i)
+        UNION ALL SELECT 9, (hash(i) % 1000)::INTEGER, 'lane 9', NULL, NULL FROM range(500) r(i)";
+    harness.load("facts", rows, "")?;
+    let sql = "SELECT g, AVG(v) AS mean, SUM(v - 499.5) AS noise, MAX(seen) AS last, MIN(note) AS note,
+        ANY_VALUE(name) AS name, MIN(seen::DATE) AS first, ANY_VALUE(g * 2) AS twice FROM facts GROUP BY g ORDER BY g";
+    harness.check(sql)?;
+    let ask = |share: f64, columns: &[&str]| {
+        let rule = json!({"sql": sql, "until": 0.02, "share": share, "columns": columns, "max_step": 0.02, "seed": 1});
+        harness.client().query(rule)?.finish()
+    };
+    let (most, all) = (ask(0.9, &["mean"])?, ask(1.0, &["mean"])?);
+    assert!(most.inputs["facts"] < 0.15 && all.inputs["facts"] > 0.5, "{:?} {:?}", most.inputs, all.inputs);
+    let intervals = most.table.rows.iter().filter_map(|row| Interval::of(&row[1]));
+    assert_eq!(intervals.filter(|it| it.high - it.low <= 0.02 * (it.high + it.low)).count(), 9);
+    assert_eq!(most.table.rows[1][4..], [json!("n0"), json!("lane 1"), json!("2026-01-01"), json!(2)]);
+
+    assert_eq!(ask(0.9, &[])?.state, State::Exact);
+    assert!(
+        [ask(0.0, &[]), ask(95.0, &[]), ask(1.0, &["g"]), ask(1.0, &["last"])].iter().all(Result::is_err)
+    );
+    Ok(())
+}
+
+/// By its columns' ranges alone, a rate could be thirty times what any is, and only the exact answer would do.
+#[test]
+fn a_quotient_is_bounded_by_its_own_values() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    let rows = "SELECT i % 10 AS g, IF(i % 50 = 0, 0, 50 + hash(i) % 3000)::INTEGER AS miles,
+        (miles * (2 + hash(i + 7) % 100 / 100) * IF(i % 99991 = 1, 5, 1))::DECIMAL(12, 2) AS cost FROM range(2000000) r(i)";
+    harness.load("hauls", rows, "")?;
+    for (measure, most) in [("AVG", 0.03), ("STDDEV_SAMP", 0.3)] {
+        let sql = format!("SELECT g, {measure}(cost / miles) FROM hauls WHERE miles > 0 GROUP BY g");
+        let request = json!({"sql": sql, "until": 0.01, "max_step": 0.01, "seed": 1});
+        let last = harness.client().query(request)?.finish()?;
+        assert!(last.inputs["hauls"] < most, "{measure}: {:?}", last.inputs);
+        harness.check(&sql)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn any_coordinator_cancels_a_query() -> Result<()> {
     let harness = Harness::start("--workers 2 --coordinators 2")?;
     harness.load_larkspur(DataSet::new(1_000_000, 3), Part::WHOLE)?;

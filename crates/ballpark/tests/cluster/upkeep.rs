@@ -41,12 +41,12 @@ fn wiped_and_rolled_back_disks_are_filled_again() -> Result<()> {
         .try_for_each(fs::remove_file)?;
     harness.cluster.start("worker-0")?;
     harness.cluster.start("worker-1")?;
-    harness.check(TOTALS)?;
+    harness.check_both_paths(TOTALS)?;
 
     eventually("all copies are back", || Ok(each_is_on(3, &harness, &[])? && is_repaired(&harness)?))?;
     harness.cluster.kill("worker-2")?;
     harness.cluster.kill("worker-1")?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn corrupt_copies_are_never_read_and_are_replaced() -> Result<()> {
     let files = [files_of(&harness, "worker-0")?, files_of(&harness, "worker-1")?].concat();
     let sound = files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
     files.iter().try_for_each(|file| rot(file))?;
-    harness.check(TOTALS)?;
+    harness.check_both_paths(TOTALS)?;
 
     // Which copies a query reads is up to it. The scrub finds the others.
     let is_sound = |(file, sound)| fs::read(file).is_ok_and(|bytes| &bytes == sound);
@@ -66,17 +66,17 @@ fn corrupt_copies_are_never_read_and_are_replaced() -> Result<()> {
 fn a_worker_outlives_the_truncation_of_files_that_it_has_open() -> Result<()> {
     let harness = loaded("--workers 2")?;
     harness.cluster.kill("worker-1")?;
-    harness.check(TOTALS)?;
+    harness.check_both_paths(TOTALS)?;
     let files = files_of(&harness, "worker-0")?;
     let sound = files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
     files.iter().try_for_each(|file| fs::write(file, "cut"))?;
     harness.cluster.start("worker-1")?;
-    harness.check(TOTALS)?;
+    harness.check_both_paths(TOTALS)?;
 
     let is_sound = |(file, sound)| fs::read(file).is_ok_and(|bytes| &bytes == sound);
     eventually("the copies are whole", || Ok(files.iter().zip(&sound).all(is_sound)))?;
     harness.cluster.kill("worker-1")?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn copies_that_all_look_corrupt_are_not_destroyed() -> Result<()> {
     let files = [files_of(&harness, "worker-0")?, files_of(&harness, "worker-1")?].concat();
     let sound = fs::read(&files[0])?;
     files.iter().try_for_each(|file| rot(file))?;
-    let query = harness.client().query(json!({"sql": TOTALS}))?;
+    let query = harness.client().query(json!({"sql": TOTALS, "without": ["estimates"]}))?;
     eventually("no copy is left in use", || Ok(status(&harness)?["upkeep"]["unreachable_segments"] == 1))?;
     drop(query);
 
@@ -100,7 +100,7 @@ fn copies_that_all_look_corrupt_are_not_destroyed() -> Result<()> {
     fs::write(&quarantined[0], sound)?;
     harness.cluster.up_again()?;
     eventually("both copies are back", || each_is_on(2, &harness, &[]))?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -113,10 +113,10 @@ fn copies_leave_a_host_that_stays_away_even_if_the_leader_is_paused() -> Result<
     harness.cluster.resume("coordinator-0")?;
     harness.cluster.kill("worker-1")?;
     harness.cluster.kill("worker-2")?;
-    harness.check(TOTALS)?;
+    harness.check_both_paths(TOTALS)?;
     ["worker-0", "worker-1", "worker-2"].iter().try_for_each(|name| harness.cluster.start(name))?;
     eventually("the spare copies are gone", || Ok(each_is_on(3, &harness, &[])? && is_repaired(&harness)?))?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -141,18 +141,18 @@ fn a_new_worker_takes_its_share_and_a_retired_one_gives_it_up() -> Result<()> {
     let harness = loaded(&format!("--workers 3 {HASTY}"))?;
     harness.cluster.run(&["cluster", "add", "--dir", &harness.cluster.dir().display().to_string()])?;
     eventually("the new worker has a quarter", || {
-        harness.check(TOTALS)?;
+        harness.check_both_paths(TOTALS)?;
         Ok(files_of(&harness, "worker-3")?.len() >= 24 && each_is_on(3, &harness, &[])?)
     })?;
 
     harness.cluster.run(&["retire", "worker-0"])?;
     eventually("it has left", || {
-        harness.check(TOTALS)?;
+        harness.check_both_paths(TOTALS)?;
         Ok(!status(&harness)?["workers"].to_string().contains("worker-0"))
     })?;
     assert!(each_is_on(3, &harness, &["worker-0"])?);
     harness.cluster.kill("worker-0")?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -162,21 +162,22 @@ fn many_small_loads_are_merged_and_folded_under_a_running_query() -> Result<()> 
         || Ok::<_, anyhow::Error>(status(&harness)?["tables"][0]["segments"].as_u64().unwrap_or(0));
     (0..3).try_for_each(|load| harness.load("t", &rows(load * 30_000..(load + 1) * 30_000), LAYOUT))?;
     let question = harness.question("early", TOTALS)?;
-    let mut early = harness.client().query(json!({"sql": TOTALS, "max_step": 0.01}))?;
+    let mut early =
+        harness.client().query(json!({"sql": TOTALS, "max_step": 0.01, "without": ["estimates"]}))?;
     early.next().transpose()?;
 
     harness.load("t", &rows(90_000..120_000), "")?;
     eventually("the four are one", || Ok(segments()? == 1))?;
     for load in 4..50 {
         harness.load("t", &rows(load * 30_000..(load + 1) * 30_000), "")?;
-        harness.check(TOTALS)?;
+        harness.check_both_paths(TOTALS)?;
     }
     question.must_be_exact(&early.finish()?)?;
     eventually("few segments are left, and no other files", || {
         let segments = segments()?;
         Ok((32..=3 * 32 + 6).contains(&segments) && hosts(&harness, &[])?.len() as u64 == segments)
     })?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -190,7 +191,7 @@ fn dropped_and_orphaned_files_are_swept() -> Result<()> {
     let file = &files_of(&harness, "worker-0")?[0];
     fs::write(file.with_file_name(format!("{:032x}.segment", 1)), "rows")?;
     eventually("only the table's files are left", || Ok(hosts(&harness, &[])? == kept))?;
-    harness.check(TOTALS)
+    harness.check_both_paths(TOTALS)
 }
 
 #[test]
@@ -222,7 +223,7 @@ fn a_backup_outlives_its_cluster() -> Result<()> {
     old.client().answer("DROP TABLE dropped")?;
     old.load("t", &rows(401_000..402_000), "")?;
     old.cluster.kill("worker-0")?;
-    old.cluster.run(&["backup", dir])?;
+    old.cluster.run(&["backup", dir, "--keep-days", "0"])?;
     assert_eq!(files_in(folder.path(), "segments")?.len(), 34);
     drop(old);
 
@@ -231,7 +232,7 @@ fn a_backup_outlives_its_cluster() -> Result<()> {
         .execute(&format!("CREATE TABLE t AS {}; CREATE TABLE empty (x DECIMAL(20, 3))", rows(0..402_000)))?;
     assert!(new.cluster.run(&["backup", dir]).unwrap_err().to_string().contains("another cluster"));
     new.cluster.run(&["restore", dir])?;
-    new.check(TOTALS)?;
+    new.check_both_paths(TOTALS)?;
     new.check("SELECT COUNT(x) FROM empty")?;
     let restored = &status(&new)?["tables"][1];
     assert_eq!((&restored["shard_key"], &restored["time_column"]), (&json!("k"), &json!("day")));

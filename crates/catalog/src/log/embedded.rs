@@ -17,12 +17,14 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::{Birth, Spare, birth, create_synced_folder, sync_folder};
+use parking_lot::Mutex;
 
-use super::{Log, PAGE, Tail};
+use super::{Log, LogSize, PAGE, Tail};
 
 /// The room for entries, and the step by which that for a checkpoint grows.
 const SPARE_BYTES: u64 = 1 << 20;
@@ -38,6 +40,8 @@ pub struct Embedded {
     checkpoints: Records,
     /// The bytes since the spare room was last found whole.
     written: Arc<AtomicU64>,
+    /// The newest checkpoint and the last entry, as they were when their names were last synced.
+    synced: Arc<Mutex<Option<(u64, u64)>>>,
 }
 
 impl Embedded {
@@ -47,6 +51,7 @@ impl Embedded {
             entries: Records(path.join("entries")),
             checkpoints: Records(path.join("checkpoints")),
             written: Arc::new(RESTOCK_AFTER.into()),
+            synced: Arc::default(),
         };
         create_synced_folder(&log.entries.0)?;
         create_synced_folder(&log.checkpoints.0)?;
@@ -104,10 +109,22 @@ impl Embedded {
         end = end.max(newest);
         // Their writers may not have got that far.
         if end > after {
-            self.checkpoints.sync()?;
-            self.entries.sync()?;
+            self.sync_names(oldest, end)?;
         }
         Ok(Tail { oldest, end, checkpoint, entries })
+    }
+
+    /// An entry is read once by its writer and once more for each mirror, and a client waits for every sync.
+    fn sync_names(&self, oldest: u64, end: u64) -> io::Result<()> {
+        let synced = *self.synced.lock();
+        if synced.is_none_or(|(checkpoint, _)| checkpoint != oldest) {
+            self.checkpoints.sync()?;
+        }
+        if synced != Some((oldest, end)) {
+            self.entries.sync()?;
+            *self.synced.lock() = Some((oldest, end));
+        }
+        Ok(())
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -118,13 +135,18 @@ impl Embedded {
         let outcome = tokio::task::spawn_blocking(move || work(&log)).await.map_err(Error::bug)?;
         outcome.map_err(|error| match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => error.into(),
-            _ => Error::transient("catalog_unavailable", format!("the embedded catalog failed: {error}")),
+            _ => Error::transient(Code::CatalogUnavailable, format!("the embedded catalog failed: {error}")),
         })
     }
 }
 
 #[async_trait]
 impl Log for Embedded {
+    async fn size(&self, within: Duration) -> Option<LogSize> {
+        let bytes = self.on_disk(|log| Ok(log.entries.bytes() + log.checkpoints.bytes()));
+        Some(LogSize { bytes: tokio::time::timeout(within, bytes).await.ok()?.ok()?, quota_bytes: None })
+    }
+
     async fn read(&self, after: u64) -> Result<Tail> {
         self.on_disk(move |log| {
             loop {
@@ -143,6 +165,8 @@ impl Log for Embedded {
         self.on_disk(move |log| {
             let follows = log.entries.has(version - 1)? || log.checkpoints.newest()? == version - 1;
             if follows {
+                // If the log has been rolled back, another entry has had this name.
+                log.synced.lock().take_if(|(_, end)| *end >= version);
                 log.with_room(record.len(), || log.entries.offer(version, &record))?;
                 log.restock();
             }

@@ -16,6 +16,10 @@
 //! last version for which they may be offered. A checkpoint removes the chunks of the entries that it replaces, and
 //! those whose deadline it has reached. No offer of those can succeed, since the log is already that long.
 //!
+//! etcd keeps what is deleted until it is *compacted*, and by itself it always spares the last hundred writes. On a quiet
+//! cluster those include the deletion of the last checkpoint. So it is compacted around each large checkpoint, and holds
+//! two only while the later is being written.
+//!
 //! Every request is safe to repeat, so one that a member is slow to answer is also sent to the next.
 //! Reads are linearizable: a member without a quorum gives no answer, never an old one.
 //!
@@ -26,10 +30,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KeyValue,
-    KvClient, MaintenanceClient, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
+    Certificate, Client, CompactionOptions, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions,
+    Identity, KeyValue, KvClient, MaintenanceClient, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
@@ -39,7 +43,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::{Log, PAGE, Tail};
+use super::{Log, LogSize, PAGE, Tail};
 
 const END: &str = "ballpark/end";
 const OLDEST: &str = "ballpark/oldest";
@@ -89,7 +93,7 @@ impl EtcdAccess {
             .with_connect_timeout(Duration::from_secs(1))
             .with_keep_alive(Duration::from_secs(10), Duration::from_secs(3));
         let client = Client::connect([format!("https://{member}")], Some(options)).await;
-        client.map_err(|error| Error::user("bad_settings", format!("catalog member {member}: {error}")))
+        client.map_err(|error| Error::user(Code::BadSettings, format!("catalog member {member}: {error}")))
     }
 }
 
@@ -193,11 +197,11 @@ impl Etcd {
         }
         if is_full {
             let message = "the catalog is full (etcd: database space exceeded); raise its quota as deploy/README.md says";
-            return Err(Error::transient("catalog_full", message));
+            return Err(Error::transient(Code::CatalogFull, message));
         }
         let message =
             format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again");
-        Err(Error::transient("catalog_unavailable", message))
+        Err(Error::transient(Code::CatalogUnavailable, message))
     }
 
     /// Runs reads as of one instant, and returns what each found.
@@ -233,6 +237,26 @@ impl Etcd {
         }
         let chunks = record.len().div_ceil(CHUNK_BYTES) as u64;
         packed(Value::Chunked { prefix, chunks }, Some((prefix.clone(), chunks)))
+    }
+
+    /// Removes the chunks of checkpoints before `version` that are later than the one in place. Their writers have died, or
+    /// else will find that those are not stored.
+    async fn drop_abandoned_checkpoints(&self, version: u64) -> Result<()> {
+        let [oldest] = self.get([TxnOp::get(OLDEST, None)]).await?;
+        let oldest = version_in(&oldest)?;
+        let until = DeleteOptions::new().with_range(key(CHECKPOINT_CHUNKS, version.max(oldest + 1)));
+        let abandoned = TxnOp::delete(key(CHECKPOINT_CHUNKS, oldest + 1), Some(until));
+        let is_in_place = Compare::value(OLDEST, CompareOp::Equal, digits(oldest));
+        self.send_and_compact(Txn::new().when([is_in_place]).and_then([abandoned])).await
+    }
+
+    /// Frees the room of all that has been deleted, this transaction's too. A compaction that fails is made up for by the next.
+    async fn send_and_compact(&self, transaction: Txn) -> Result<()> {
+        let revision = self.send(transaction).await?.header().map_or(0, |header| header.revision());
+        let mut member = self.members[self.favourites.lock()[0]].clone();
+        _ = timeout(GIVE_UP_AFTER, member.compact(revision, Some(CompactionOptions::new().with_physical())))
+            .await;
+        Ok(())
     }
 
     /// Packs an entry, unless that was done for an earlier offer and will still serve.
@@ -344,6 +368,10 @@ impl Log for Etcd {
             TxnOp::delete(key(folder, 0), Some(DeleteOptions::new().with_range(key(folder, version))))
         };
         let is_beyond_end = Compare::value(END, CompareOp::Less, digits(version));
+        let is_large = record.len() > CHUNK_BYTES;
+        if is_large {
+            self.drop_abandoned_checkpoints(version).await?;
+        }
         let Packed { value, chunks, .. } = self.pack(CHECKPOINT_CHUNKS, version, record).await?;
         // The chunks of earlier entries have reached their deadlines.
         let recent = GetOptions::new().with_range(key(CHUNKED, version + 1));
@@ -362,16 +390,35 @@ impl Log for Etcd {
         ];
         writes.extend(recent.iter().map(remove_chunks));
         let is_later = Compare::value(OLDEST, CompareOp::Less, digits(version));
-        let is_stored = chunks.and_then(|(prefix, chunks)| has_chunks(&prefix, chunks));
+        let is_stored = chunks.as_ref().and_then(|(prefix, chunks)| has_chunks(prefix, *chunks));
         let with_chunks = |condition| Vec::from_iter([condition].into_iter().chain(is_stored.clone()));
         // An empty log, which a mirror is filling, has no keys to compare.
         let begin = Txn::new().when(with_chunks(Compare::version(END, CompareOp::Equal, 0))).and_then([
             TxnOp::put(END, digits(version), None),
-            TxnOp::put(CHECKPOINT, value, None),
+            TxnOp::put(CHECKPOINT, value.clone(), None),
             TxnOp::put(OLDEST, digits(version), None),
         ]);
         let replace = Txn::new().when(with_chunks(is_later)).and_then(writes);
-        self.send(replace.or_else([TxnOp::txn(begin)])).await.map(drop)
+        self.send(replace.or_else([TxnOp::txn(begin)])).await?;
+        let Some((prefix, _)) = chunks.filter(|_| is_large) else { return Ok(()) };
+        // If a rival's is in place, this one never will be.
+        let has_lost = [
+            Compare::value(OLDEST, CompareOp::Greater, digits(version - 1)),
+            Compare::value(CHECKPOINT, CompareOp::NotEqual, value),
+        ];
+        let own = TxnOp::delete(prefix, Some(DeleteOptions::new().with_prefix()));
+        self.send_and_compact(Txn::new().when(has_lost).and_then([own])).await
+    }
+
+    async fn size(&self, within: Duration) -> Option<LogSize> {
+        let ask = async |member: &MaintenanceClient| {
+            let status = timeout(within, member.clone().status()).await.ok()?.ok()?;
+            let quota_bytes = u64::try_from(status.db_size_quota()).ok().filter(|&quota| quota > 0);
+            Some(LogSize { bytes: status.raft_used_db_size().unsigned_abs(), quota_bytes })
+        };
+        let answers: FuturesUnordered<_> = self.statuses.iter().map(ask).collect();
+        let most = answers.filter_map(std::future::ready).take(self.members.len() / 2 + 1);
+        most.collect::<Vec<_>>().await.into_iter().max_by_key(|size| size.bytes)
     }
 
     async fn is_in_sight(&self, within: Duration) -> bool {
@@ -446,5 +493,5 @@ fn version_in(found: &[KeyValue]) -> Result<u64> {
 }
 
 fn damaged() -> Error {
-    Error::transient("corrupt_catalog", "a key of the catalog is missing or damaged")
+    Error::transient(Code::CorruptCatalog, "a key of the catalog is missing or damaged")
 }

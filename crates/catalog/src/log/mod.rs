@@ -37,6 +37,11 @@ pub trait Log: Send + Sync {
         None
     }
 
+    /// `None` if that cannot be found out within that time.
+    async fn size(&self, _within: Duration) -> Option<LogSize> {
+        None
+    }
+
     /// Whether enough of its members show signs of life within that time. If so, a slow read is worth waiting for.
     async fn is_in_sight(&self, _within: Duration) -> bool {
         true
@@ -51,6 +56,14 @@ pub trait Log: Send + Sync {
     async fn has_a_silent_leader(&self, _within: Duration) -> bool {
         false
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogSize {
+    /// On etcd, what the fullest member's database has in use. Its file stays as large as it has ever been.
+    pub bytes: u64,
+    /// The embedded catalog has none, and etcd tells its own only from release 3.6.
+    pub quota_bytes: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use arrow_schema::{DataType, Field, Schema};
 use async_trait::async_trait;
-use ballpark_error::{Error, Result};
-use ballpark_storage::{SegmentId, SegmentInfo};
+use ballpark_error::{Code, Error, Result};
+use ballpark_storage::{SegmentId, SegmentInfo, SegmentVersion};
 use futures::FutureExt;
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -20,7 +20,7 @@ use crate::log::embedded::Embedded;
 use crate::log::{Log, Tail};
 use crate::{
     Backend, Catalog, Change, Correction, Definition, HolderChange, Placed, ProjectionChange,
-    ProjectionDefinition, Publication, RestoredReceipt, Settings, Worker, staging_name,
+    ProjectionDefinition, Publication, Replacement, RestoredReceipt, Settings, Worker, staging_name,
 };
 
 /// Workers 0 and 1 share a host. Workers 2 and 3 have their own.
@@ -41,8 +41,13 @@ fn table(data_type: DataType) -> Definition {
 }
 
 pub(super) fn segment(rows: u64, workers: &[usize]) -> Placed {
-    let info =
-        SegmentInfo { id: SegmentId::random(), partition: None, rows, bytes: 1, columns: Default::default() };
+    let info = SegmentInfo {
+        id: SegmentId::random(),
+        partition: None,
+        stored_rows: rows,
+        bytes: 1,
+        columns: Default::default(),
+    };
     Placed { info, copies: workers.iter().map(|&number| worker(number, 0).holder()).collect() }
 }
 
@@ -58,17 +63,19 @@ pub(super) fn load(catalog: &Catalog, id: Option<&str>, segment: &Placed) -> Cha
         provenance: Default::default(),
         new_files_only: false,
         files_seen: None,
+        keys_checked_at: None,
     }
 }
 
 fn replace(catalog: &Catalog, old: &Placed, new: &Placed) -> Change {
     let now = catalog.known();
     let (table_id, begun) = (now.tables["t"].id, now.version);
-    Change::Replace { table_id, begun, removed: vec![old.info.id], added: vec![new.clone()] }
+    let (removed, added) = (vec![SegmentVersion::whole(old.info.id)], vec![new.clone()]);
+    Change::Replace(Replacement { table_id, schema: None, begun, removed, added, masks: Vec::new() })
 }
 
 pub(super) async fn refusal(catalog: &Catalog, change: Change) -> String {
-    catalog.commit(change).await.unwrap_err().code
+    catalog.commit(change).await.unwrap_err().code.to_string()
 }
 
 pub(super) async fn rows(catalog: &Catalog) -> u64 {
@@ -90,6 +97,7 @@ async fn a_projection_of_a_staging_table_goes_with_it() {
         provenance,
         new_files_only: true,
         files_seen: None,
+        keys_checked_at: None,
         refreshes,
     };
     catalog.commit(part).await.unwrap();
@@ -112,6 +120,7 @@ async fn a_projection_of_a_staging_table_goes_with_it() {
         load_id,
         new_files_only,
         files_seen: None,
+        keys_checked_at: None,
         confirmed,
     };
     catalog.commit(Change::Publish(publication)).await.unwrap();
@@ -238,7 +247,7 @@ async fn changes_that_come_together_make_one_version_or_none() {
     parts.push(load(&catalog, Some("ours"), &segment(5, &[0, 2])));
     let before = catalog.known().version;
     let spoilt = parts.iter().cloned().chain([Change::DropTable { name: "absent".into() }]).collect();
-    assert_eq!(catalog.commit(Change::Together(spoilt)).await.unwrap_err().code, "unknown_table");
+    assert_eq!(catalog.commit(Change::Together(spoilt)).await.unwrap_err().code.as_str(), "unknown_table");
     assert!(catalog.latest().await.unwrap().tables.is_empty());
 
     catalog.commit(Change::Together(parts)).await.unwrap();
@@ -331,7 +340,7 @@ async fn a_client_that_may_leave_does_not_wait_for_a_leader_that_hears_nothing()
     let catalog = Catalog::over(Box::new(Deaf));
     catalog.standing().watch();
     let reading = tokio::time::timeout(Duration::from_secs(60), catalog.latest_in_a_hurry(false));
-    assert_eq!(reading.await.expect("it waits").unwrap_err().code, "catalog_unavailable");
+    assert_eq!(reading.await.expect("it waits").unwrap_err().code.as_str(), "catalog_unavailable");
 }
 
 /// Its members come back into sight just after they are first looked for. It counts the looks.
@@ -368,7 +377,7 @@ async fn a_client_is_refused_in_time_though_a_cut_heals_at_the_last_moment() {
     };
     tokio::select! {
         biased;
-        read = catalog.latest_in_a_hurry(false) => assert_eq!(read.unwrap_err().code, "catalog_unavailable"),
+        read = catalog.latest_in_a_hurry(false) => assert_eq!(read.unwrap_err().code.as_str(), "catalog_unavailable"),
         () = limit => panic!("the refusal is late"),
     }
     // A later look found them. A third falls due with the refusal, and a wait for them would have made more.
@@ -388,7 +397,7 @@ impl Log for Lossy {
         if self.1.fetch_add(1, Ordering::Relaxed) % 2 == 1 {
             self.0.append(version, record).await?;
         }
-        Err(Error::transient("catalog_unavailable", "lost"))
+        Err(Error::transient(Code::CatalogUnavailable, "lost"))
     }
 
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {
@@ -575,7 +584,7 @@ async fn old_snapshots_and_their_files_last_until_the_checkpoint_and_load_ids_be
     catalog.forget_older_than(Duration::ZERO).await.unwrap();
     for reader in [&catalog, &behind, &fresh, &open(&dir).await.unwrap()] {
         assert_eq!(rows(reader).await, 600);
-        assert_eq!(reader.at(start + 600).await.unwrap_err().code, "snapshot_gone");
+        assert_eq!(reader.at(start + 600).await.unwrap_err().code.as_str(), "snapshot_gone");
         assert!(!reader.referenced().contains(&old.info.id) && reader.referenced().contains(&new.info.id));
         assert_eq!(refusal(reader, load(reader, Some("first"), &old)).await, "repeated_load");
         assert_eq!(
@@ -593,8 +602,8 @@ async fn a_damaged_record_or_one_from_another_release_is_a_clear_error() {
         let mut record = log.read(0).await.unwrap().entries.remove(0).1;
         record[byte] ^= 0x40;
         log.append(catalog.known().version + 1, &record).await.unwrap();
-        assert_eq!(catalog.latest().await.unwrap_err().code, code);
-        assert_eq!(open(&dir).await.err().unwrap().code, code);
+        assert_eq!(catalog.latest().await.unwrap_err().code.as_str(), code);
+        assert_eq!(open(&dir).await.err().unwrap().code.as_str(), code);
     }
 }
 
@@ -605,7 +614,7 @@ async fn a_coordinator_that_saw_the_log_go_back_never_follows_it_again() {
     std::fs::remove_file(dir.path().join("log/entries/3")).unwrap();
     let restarted = open(&dir).await.unwrap();
     for _ in 0..3 {
-        assert_eq!(catalog.latest().await.unwrap_err().code, "catalog_rolled_back");
+        assert_eq!(catalog.latest().await.unwrap_err().code.as_str(), "catalog_rolled_back");
         restarted.commit(load(&restarted, None, &segment(2, &[0, 2]))).await.unwrap();
     }
 }

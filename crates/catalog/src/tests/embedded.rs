@@ -55,7 +55,7 @@ async fn a_record_that_is_torn_or_missing_is_never_taken_for_the_end_of_the_log(
             None => fs::remove_file(path).unwrap(),
         }
         assert_eq!(
-            open(&dir).await.err().map(|error| error.code).as_deref(),
+            open(&dir).await.err().map(|error| error.code.as_str()),
             Some("corrupt_catalog"),
             "{file}"
         );

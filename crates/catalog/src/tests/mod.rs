@@ -2,9 +2,13 @@
 
 mod commits;
 mod embedded;
+mod masks;
+mod parts;
+mod past;
 mod placement;
 mod replicas;
 mod segments;
+mod zones;
 
 use crate::Worker;
 
@@ -12,6 +16,7 @@ fn worker(number: usize, host: usize) -> Worker {
     Worker {
         name: format!("worker-{number}"),
         host: format!("host-{host}"),
+        zone: None,
         address: format!("127.0.0.1:{}", 10_000 + number),
         disk: format!("disk-{number}"),
         joined: 0,

@@ -19,7 +19,7 @@ struct Rows(u64);
 impl Summary for Rows {
     fn of(segment: &SegmentInfo, _: usize) -> Self {
         LOOKED_AT.set(LOOKED_AT.get() + 1);
-        Self(segment.rows)
+        Self(segment.stored_rows)
     }
 
     fn and(self, other: Self) -> Self {
@@ -31,7 +31,7 @@ fn stored(partition: Option<u32>, day: i64) -> Arc<Stored> {
     let columns =
         [ColumnStats { range: Some((day, day + 1)), ..ColumnStats::default() }].into_iter().collect();
     let partition = partition.map(|number| PartitionId::new(number, 16));
-    Arc::new(Stored { info: SegmentInfo { partition, columns, ..segment(1, &[]).info }, holders: Vec::new() })
+    Arc::new(Stored::new(SegmentInfo { partition, columns, ..segment(1, &[]).info }, Vec::new()))
 }
 
 /// A hundred days in each of ten partitions.
@@ -80,6 +80,7 @@ fn pruning_keeps_just_what_a_fresh_look_would() {
             .into_iter()
             .collect();
         Arc::new(Stored {
+            mask: Default::default(),
             info: SegmentInfo { columns, ..stored(None, 0).info.clone() },
             holders: Vec::new(),
         })

@@ -53,6 +53,8 @@ impl MemoryPool for Budget {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
+        // A task may take hundreds more batches before it ends, and inherits the shares of those that have ended.
+        ballpark_memory::carry_on()?;
         let name = reservation.consumer().name();
         let granted = match name {
             _ if name.contains("Aggregate") && !name.contains("Partial") => GRANTED_TO_MERGE,

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use bytes::{Bytes, BytesMut};
 use datafusion::common::{DataFusionError, Result, resources_err};
 use datafusion::execution::disk_manager::DiskManager;
@@ -23,7 +23,7 @@ pub(super) const NESTED_LOOP: &str = "NestedLoopJoin";
 
 /// The next attempt writes its own files.
 pub fn damaged_spill() -> Error {
-    Error::transient("damaged_spill", "a disk did not give back what a query had spilled to it")
+    Error::transient(Code::DamagedSpill, "a disk did not give back what a query had spilled to it")
 }
 
 pub(super) struct CheckedFiles(pub Arc<DiskManager>);
@@ -93,6 +93,8 @@ impl SpillFile for Checked<Arc<dyn SpillFile>> {
 
 impl Write for Checked<Box<dyn SpillWriter>> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // A spill is written in one step, which holds all of its rows.
+        ballpark_memory::carry_on().map_err(io::Error::other)?;
         let written = self.inner.write(bytes)?;
         let mut blocks = self.blocks.lock();
         for part in bytes[..written].chunks(BLOCK_BYTES) {

@@ -9,10 +9,10 @@
 //! | The node then holds | and has                     | Verdict           |
 //! |---------------------|-----------------------------|-------------------|
 //! | little              | nothing else at work        | `out_of_memory`   |
-//! | little              | other work                  | [`LIKELY_GREEDY`] |
-//! | much                | other attempts, or a load   | [`CROWDED_OUT`]   |
-//! | much                | queries with estimates      | [`NODE_IS_FULL`]  |
-//! | much                | been idle for a while       | [`LIKELY_GREEDY`] |
+//! | little              | other work                  | `LikelyGreedy`    |
+//! | much                | other attempts, or a load   | `CrowdedOut`      |
+//! | much                | queries with estimates      | `NodeIsFull`      |
+//! | much                | been idle for a while       | `LikelyGreedy`    |
 //!
 //! A node that has forgotten all that queries with estimates kept on it, and has had no large work since, counts as idle.
 
@@ -20,28 +20,23 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
-use ballpark_memory::{OUT_OF_MEMORY, Overseer, PassingWork, had_large_work_within};
+use ballpark_error::{Code, Error, Result};
+use ballpark_memory::{Overseer, PassingWork, had_large_work_within};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::sandbox::{Condition, WEIGH_EVERY};
+use super::turns::Asker;
 
-/// The code of the error for an attempt that made way for others.
-pub const CROWDED_OUT: &str = "crowded_out";
-/// The same, if the memory is held by work that need never end.
-pub const NODE_IS_FULL: &str = "node_is_full";
-/// The same, if it was most likely the cause of the shortage.
-pub const LIKELY_GREEDY: &str = "likely_greedy";
-/// For an attempt that was ended for a shortage, until it is known which of these holds.
-pub const NO_VERDICT_YET: &str = "no_verdict_yet";
 /// The gravest is last.
-pub const VERDICTS: [&str; 4] = [CROWDED_OUT, NODE_IS_FULL, LIKELY_GREEDY, OUT_OF_MEMORY];
+pub const VERDICTS: [Code; 4] = [Code::CrowdedOut, Code::NodeIsFull, Code::LikelyGreedy, Code::OutOfMemory];
 
 /// How long the last attempt waits for other work to ease a shortage.
 const EASING: Duration = Duration::from_secs(1);
 /// How long one that has closed has to leave before the next makes way, and the same on a node that is nearly full.
 const TO_LEAVE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(100));
+/// One that takes longer to leave may be stuck, so its query's next attempt waits for it no more.
+const LONGEST_LEAVING: Duration = Duration::from_secs(10);
 /// An attempt that has been open or closed for so long is not about to come or go.
 const SETTLED: Duration = Duration::from_secs(2);
 /// A query with estimates may keep memory on a node for so long between two of its tasks.
@@ -66,9 +61,21 @@ pub(super) fn join(condition: &Arc<Condition>) {
     all.push(Arc::downgrade(condition));
 }
 
+/// Those that may hold memory.
+fn present() -> Vec<Arc<Condition>> {
+    let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
+    all.into_iter().filter(|it| !it.has_left()).collect()
+}
+
 /// Whether attempts are being ended for want of memory just now.
 pub(super) fn is_making_room() -> bool {
     SHORT_AT.lock().is_some_and(|at| at.elapsed() < TO_LEAVE.1)
+}
+
+/// Whether an earlier attempt of this query has closed, and is still freeing what it held.
+pub(super) fn is_leaving(asker: Asker) -> bool {
+    let mut own = present().into_iter().filter(|it| it.asker.query == asker.query);
+    own.any(|it| it.closed.get().is_some_and(|at| at.elapsed() < LONGEST_LEAVING))
 }
 
 pub(super) fn holds_little() -> bool {
@@ -83,13 +90,13 @@ fn may_hold_large_work() -> bool {
 
 /// The verdict on work for another node's attempt, which was refused memory and has freed what it had.
 pub fn verdict_on_read(error: Error) -> Error {
-    match error.code.as_str() {
-        OUT_OF_MEMORY => crowded(if holds_little() { LIKELY_GREEDY } else { NODE_IS_FULL }),
+    match error.code {
+        Code::OutOfMemory => crowded(if holds_little() { Code::LikelyGreedy } else { Code::NodeIsFull }),
         _ => error,
     }
 }
 
-fn crowded(code: &str) -> Error {
+fn crowded(code: Code) -> Error {
     Error::transient(code, "other queries hold the memory that this one needs")
 }
 
@@ -114,8 +121,7 @@ impl Company {
 impl Condition {
     /// The others that may hold memory.
     pub fn neighbours(&self) -> Vec<Arc<Self>> {
-        let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
-        all.into_iter().filter(|it| !std::ptr::eq(&**it, self) && !it.has_left()).collect()
+        present().into_iter().filter(|it| !std::ptr::eq(&**it, self)).collect()
     }
 
     fn make_way(&self) {
@@ -127,7 +133,7 @@ impl Condition {
         };
         let is_in_doubt = company.has_stayed();
         *self.company.lock() = is_in_doubt.then_some(company);
-        self.end_with(crowded(if is_in_doubt { NO_VERDICT_YET } else { CROWDED_OUT }));
+        self.end_with(crowded(if is_in_doubt { Code::NoVerdictYet } else { Code::CrowdedOut }));
     }
 
     fn forget_indexes(&self) {
@@ -150,7 +156,7 @@ impl Condition {
     pub fn verdict(&self, company: &Company) -> Error {
         let (holds_little, is_alone) = (holds_little(), company.attempts.is_empty());
         if !company.has_stayed() {
-            return crowded(CROWDED_OUT);
+            return crowded(Code::CrowdedOut);
         }
         let are_settled = company.attempts.iter().all(|it| it.opened + SETTLED < self.opened);
         let could_be_full = may_hold_large_work();
@@ -160,11 +166,11 @@ impl Condition {
         }
         match (holds_little, is_alone) {
             (true, true) if !company.has_large_work => ballpark_memory::shortage(),
-            (true, true) => crowded(LIKELY_GREEDY),
-            (true, false) if self.found_node_empty && are_settled => crowded(LIKELY_GREEDY),
-            (_, false) => crowded(CROWDED_OUT),
-            (false, true) if could_be_full => crowded(NODE_IS_FULL),
-            (false, true) => crowded(LIKELY_GREEDY),
+            (true, true) => crowded(Code::LikelyGreedy),
+            (true, false) if self.found_node_empty && are_settled => crowded(Code::LikelyGreedy),
+            (_, false) => crowded(Code::CrowdedOut),
+            (false, true) if could_be_full => crowded(Code::NodeIsFull),
+            (false, true) => crowded(Code::LikelyGreedy),
         }
     }
 
@@ -196,7 +202,7 @@ impl Condition {
 
 impl Overseer for Condition {
     fn carry_on(&self) -> Result<()> {
-        if self.is_open() { Ok(()) } else { Err(Error::transient("lease_lapsed", "the attempt is over")) }
+        if self.is_open() { Ok(()) } else { Err(Error::transient(Code::LeaseLapsed, "the attempt is over")) }
     }
 
     fn make_room(&self, look: &mut dyn FnMut() -> Result<()>) -> Result<()> {

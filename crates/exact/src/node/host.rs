@@ -6,7 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
+use ballpark_scheduler::cost::Cost;
 use ballpark_transport::{Request, Router, StageHost};
 use datafusion_distributed::{ChannelResolver, Worker, WorkerChannel};
 use futures::StreamExt;
@@ -17,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use url::{Position, Url};
 use uuid::Uuid;
 
-use super::allowance::{Allowance, ExactLimits};
+use super::allowance::{Allowance, ExactLimits, Resources};
 use super::sandbox::{Presence, Sandbox};
 use super::turns::{Asker, Turn, Turns};
 use crate::Holder;
@@ -26,8 +27,6 @@ use crate::scan::{Read, Reader};
 
 /// The usual number of turns. It bounds a worker's memory, together with each sandbox's own limit.
 pub const MAX_HOSTED: usize = 4;
-/// The code of the error for an attempt that has given up waiting for its turn.
-pub const BUSY: &str = "busy";
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Attempts that each hold a turn that another wants would wait for ever. So one that waits only for its elders soon gives
@@ -56,7 +55,7 @@ impl Request for Host {
     type Reply = String;
 }
 
-/// Asks for the numbers of the pieces read since the last report. The reply is `None` unless the sandbox
+/// Asks for the numbers of the pieces read since the last report, and the cost so far. The reply is `None` unless the sandbox
 /// is open, and an error unless it is sound.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
@@ -65,7 +64,7 @@ pub struct Report {
 
 impl Request for Report {
     const METHOD: &'static str = "exact.report";
-    type Reply = Option<Vec<u32>>;
+    type Reply = Option<(Vec<u32>, Cost)>;
 }
 
 /// Asks what this worker has kept from the earlier attempts of an open one's query.
@@ -79,16 +78,13 @@ impl Request for ListCheckpoints {
     type Reply = Vec<Checkpoint>;
 }
 
-/// Asks how many bytes a worker could have for an attempt.
+/// Asks how much memory and disk a worker could give an attempt.
 #[derive(Serialize, Deserialize)]
-pub enum Capacity {
-    Memory,
-    Disk,
-}
+pub struct Capacity;
 
 impl Request for Capacity {
     const METHOD: &'static str = "exact.capacity";
-    type Reply = usize;
+    type Reply = Resources;
 }
 
 pub struct Hosted {
@@ -101,6 +97,8 @@ pub struct Hosted {
 
 struct Open {
     sandbox: Sandbox,
+    /// How long it waited for its turn.
+    queued: Duration,
     reader: Arc<Reader>,
     checkpoints: Arc<Checkpoints>,
     /// Until the sandbox closes.
@@ -125,12 +123,15 @@ impl Hosted {
         tokio::select! {
             biased;
             turn = self.turns.take(asker) => Ok(turn),
-            () = patience => Err(Error::transient(BUSY, "a worker is running as many exact queries as it can")),
+            () = patience => Err(Error::transient(Code::Busy, "a worker is running as many exact queries as it can")),
         }
     }
 
-    fn report(&self, attempt: Uuid) -> Result<Option<Vec<u32>>> {
-        let report = |open: &Open| open.sandbox.soundness().check().map(|()| open.reader.newly_read());
+    fn report(&self, attempt: Uuid) -> Result<Option<(Vec<u32>, Cost)>> {
+        let report = |open: &Open| {
+            let soundness = open.sandbox.soundness();
+            soundness.check().map(|()| (open.reader.newly_read(), soundness.cost(open.queued)))
+        };
         self.attempts.lock().get(&attempt).map(report).transpose()
     }
 
@@ -154,21 +155,14 @@ impl Hosted {
 }
 
 pub fn routes(router: Router, node: Arc<dyn Holder>) -> Router {
-    let [hosts, reports, lists, capacities, reads, stages] = std::array::from_fn(|_| node.clone());
+    let [hosts, reports, lists, sizes, reads, stages] = std::array::from_fn(|_| node.clone());
     router
         .task(move |task: Host, _| host(hosts.clone(), task))
         .call(move |call: Report| std::future::ready(reports.hosted().report(call.attempt)))
         .call(move |call: ListCheckpoints| {
             std::future::ready(Ok(lists.hosted().list_checkpoints(call.attempt)))
         })
-        .call(move |of: Capacity| {
-            let allowance = capacities.hosted().allowance.clone();
-            let measure = move || match of {
-                Capacity::Memory => ballpark_memory::capacity(),
-                Capacity::Disk => allowance.disk_bytes() as usize,
-            };
-            async { tokio::task::spawn_blocking(measure).await.map_err(Error::bug) }
-        })
+        .call(move |Capacity| sizes.hosted().allowance.clone().resources())
         .task(move |read: Read, _| read.answer(reads.clone()))
         .stages(move |attempt| stages.hosted().stage_host(attempt))
 }
@@ -178,9 +172,10 @@ async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
     let (hosted, peers) = (node.hosted(), node.peers());
     let checkpoints = hosted.checkpoints_of(query);
     let asker = Asker { query, ..Asker::new(user, age) };
+    let arrived = Instant::now();
     let _turn = hosted.turn(asker).await?;
-    let mut allowance = hosted.allowance.clone();
-    (allowance.holder, allowance.is_shared) = (Some(node.clone()), manner != Manner::Unshared);
+    let mut allowance = hosted.allowance.clone().in_manner(manner);
+    allowance.holder = Some(node.clone());
     let sandbox = Sandbox::open(allowance, asker, was_crowded).await?;
     let (reader, sources) =
         (Reader::new(peers, Some(node.clone())), Arc::<Mutex<BTreeSet<String>>>::default());
@@ -190,7 +185,10 @@ async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
         .into_worker(checkpoints.clone());
 
     let (soundness, worker) = (sandbox.soundness(), Some((worker, sandbox.presence())));
-    hosted.attempts.lock().insert(attempt, Open { sandbox, reader, checkpoints, worker });
+    hosted
+        .attempts
+        .lock()
+        .insert(attempt, Open { sandbox, queued: arrived.elapsed(), reader, checkpoints, worker });
     let _closing = Closing { hosted, attempt };
     // A stream across a cut link neither ends nor fails.
     loop {

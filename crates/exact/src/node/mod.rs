@@ -5,15 +5,14 @@ mod budget;
 mod checked;
 mod crowd;
 mod host;
+mod meter;
 mod priority;
 mod sandbox;
 mod turns;
 
-pub use self::allowance::{
-    Allowance, ExactLimits, Spill, TOO_LARGE_TO_SPILL, has_room_to_spill, too_large_to_spill,
-};
+pub use self::allowance::{Allowance, ExactLimits, Resources, Spill, too_large_to_spill};
 pub use self::checked::damaged_spill;
-pub use self::crowd::{CROWDED_OUT, LIKELY_GREEDY, NO_VERDICT_YET, NODE_IS_FULL, VERDICTS, verdict_on_read};
-pub use self::host::{BUSY, Capacity, Host, Hosted, ListCheckpoints, MAX_HOSTED, Report, routes};
+pub use self::crowd::{VERDICTS, verdict_on_read};
+pub use self::host::{Capacity, Host, Hosted, ListCheckpoints, MAX_HOSTED, Report, routes};
 pub use self::sandbox::{Sandbox, Soundness};
 pub use self::turns::{Asker, Turns};

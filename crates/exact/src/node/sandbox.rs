@@ -14,7 +14,7 @@ use std::sync::{Arc, Once, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_memory::{Overseer, Watch};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
@@ -22,8 +22,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use super::allowance::{Allowance, Spill};
-use super::crowd::{self, Company, NO_VERDICT_YET};
-use super::priority::Threads;
+use super::crowd::{self, Company};
+use super::meter::Meter;
+use super::priority::{Niceness, Threads};
 use super::turns::Asker;
 use crate::Holder;
 
@@ -31,6 +32,9 @@ use crate::Holder;
 pub(super) const WEIGH_EVERY: Duration = Duration::from_millis(10);
 /// By then, the network's threads too have dropped what they had of an attempt whose own threads have ended.
 const FREEING: Duration = Duration::from_millis(100);
+/// A busy thread sees only this often that its runtime has been shut down, and a poll may take over a hundred batches.
+/// With 1, a task that yields would be polled again before those that wait.
+const POLLS_BETWEEN_LOOKS: u32 = 3;
 /// Once more than so many attempts have been open for so long, they step back for the next that opens.
 const MOST_LONG_EQUALS: usize = 8;
 const LONG: Duration = Duration::from_secs(1);
@@ -54,6 +58,9 @@ pub(super) struct Condition {
     /// Until there is a verdict on the shortage that ended it.
     pub company: Mutex<Option<Company>>,
     pub threads: Threads,
+    meter: Meter,
+    /// How many jobs the node's pools had begun when it opened.
+    works_before: usize,
     /// How many threads and [`Presence`]s it has.
     present: AtomicUsize,
     has_left: AtomicBool,
@@ -90,15 +97,24 @@ impl Condition {
         let mut long = self.neighbours();
         long.retain(|other| other.is_open() && other.opened + LONG < self.opened);
         if long.len() > MOST_LONG_EQUALS {
-            long.iter().for_each(|other| other.threads.step_back());
+            long.iter().for_each(|other| other.threads.step_back(Niceness::AmongManyLong));
+        }
+    }
+
+    fn give_way_unless_alone(&self) {
+        let has_attempts = || self.neighbours().iter().any(|other| other.is_open());
+        if ballpark_memory::works_begun() != self.works_before || has_attempts() {
+            self.threads.step_back(Niceness::BesideOtherWork);
         }
     }
 
     /// For what DataFusion does not count, such as the rows that a window holds, and for the disk. It holds on to the
     /// spill's folder until a moment after the end, so that no network thread is left to remove that.
-    fn close_once_outgrown(&self, spill: Spill) {
+    fn close_once_outgrown(&self, spill: Spill, reserved: impl Fn() -> usize) {
         let mut growth = Watch::default();
         while self.is_open() {
+            self.meter.note_reserved(reserved());
+            self.give_way_unless_alone();
             if let Err(error) = self.make_room(&mut || growth.check(0)).and_then(|()| spill.check()) {
                 self.end_with(error);
             }
@@ -150,10 +166,15 @@ impl Soundness {
     pub async fn verdict(&self) -> Result<()> {
         loop {
             match self.check() {
-                Err(error) if error.code == NO_VERDICT_YET => tokio::time::sleep(WEIGH_EVERY).await,
+                Err(error) if error.code == Code::NoVerdictYet => tokio::time::sleep(WEIGH_EVERY).await,
                 checked => return checked,
             }
         }
+    }
+
+    /// What the sandbox has used so far, if it was `queued` for so long before it opened.
+    pub fn cost(&self, queued: Duration) -> ballpark_scheduler::cost::Cost {
+        self.0.meter.cost(queued)
     }
 
     pub async fn closed(&self) {
@@ -164,7 +185,7 @@ impl Soundness {
 impl Sandbox {
     /// It makes a folder, which on a disk that is busy syncing can take seconds.
     pub async fn open(allowance: Allowance, asker: Asker, was_crowded: bool) -> Result<Self> {
-        while crowd::is_making_room() {
+        while crowd::is_making_room() || was_crowded && crowd::is_leaving(asker) {
             tokio::time::sleep(WEIGH_EVERY).await;
         }
         let open = move || Self::open_here(allowance, asker, was_crowded);
@@ -185,6 +206,8 @@ impl Sandbox {
             outgrown: Mutex::default(),
             company: Mutex::default(),
             threads: Threads::default(),
+            meter: Meter::default(),
+            works_before: ballpark_memory::works_begun(),
             present: 0.into(),
             has_left: false.into(),
             runtime: Mutex::default(),
@@ -192,13 +215,17 @@ impl Sandbox {
         if was_crowded && !condition.found_node_empty {
             condition.clear_idle_node();
         }
-        let (shared, leaving) = (condition.clone(), condition.clone());
+        let (shared, parking, leaving) = (condition.clone(), condition.clone(), condition.clone());
         let runtime = Builder::new_multi_thread()
             .worker_threads(allowance.threads)
             .thread_name("exact")
             .thread_stack_size(ballpark_sql::STACK_BYTES)
             .enable_time()
+            .event_interval(POLLS_BETWEEN_LOOKS)
+            .on_thread_park(move || parking.meter.thread_sleeps())
+            .on_thread_unpark(Meter::thread_wakes)
             .on_thread_start(move || {
+                Meter::thread_wakes();
                 shared.present.fetch_add(1, Relaxed);
                 CONDITION.with(|condition| condition.set(shared.clone()).ok());
                 ballpark_memory::oversee_thread(shared.clone());
@@ -216,8 +243,12 @@ impl Sandbox {
         *condition.runtime.lock() = Some(runtime);
         crowd::join(&condition);
         condition.pass_the_long_ones();
+        let pool = Arc::downgrade(&environment.memory_pool);
+        let reserved = move || pool.upgrade().map_or(0, |pool| pool.reserved());
         let sandbox = Self { handle, environment, spill: spill.clone(), condition: condition.clone() };
-        thread::Builder::new().name("weigh".into()).spawn(move || condition.close_once_outgrown(spill))?;
+        thread::Builder::new()
+            .name("weigh".into())
+            .spawn(move || condition.close_once_outgrown(spill, reserved))?;
         Ok(sandbox)
     }
 

@@ -50,12 +50,12 @@ pub struct Column {
     pub bytes: f64,
     /// Rows with the same value lie in the partition of that value.
     pub is_shard_key: bool,
-    pub source: Source,
+    pub source: BaseTable,
 }
 
 /// The table that a column came from. All its columns together have no more combinations than it has rows.
 #[derive(Clone, Copy, Debug)]
-pub struct Source {
+pub struct BaseTable {
     pub id: u64,
     pub rows: f64,
 }
@@ -84,7 +84,7 @@ impl Below {
 impl Column {
     pub fn unknown(of: &DataType, rows: f64) -> Self {
         let bytes = of.primitive_width().map_or(TEXT_BYTES, |bytes| bytes as f64);
-        let source = Source { id: u64::MAX, rows };
+        let source = BaseTable { id: u64::MAX, rows };
         Self {
             domain: rows.max(1.0),
             range: None,

@@ -3,25 +3,25 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use async_trait::async_trait;
 use ballpark_catalog::{Repeats, Stored, Summary, Table};
-use ballpark_plan::ExactPlan;
+use ballpark_plan::{ExactPlan, JoinedColumn, MergePlan, WideSource};
 use ballpark_sql::{Scalar, in_turn};
-use ballpark_storage::without_logical_types;
+use ballpark_storage::{Position, SoughtValues};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection, TableScan, TableType, lit};
 use datafusion::physical_plan::ExecutionPlan;
 
-use super::estimate::{Below, Column, Estimate, Source};
+use super::estimate::{BaseTable, Below, Column, Estimate};
 use super::selectivity::as_range;
 use super::{Materialized, scanned};
-use crate::scan::{Condition, KeyFilter, Scan, ScanExec};
+use crate::scan::{Condition, JoinedColumns, KeyFilter, Pieces, Scan, ScanExec};
 
 /// A key filter that lets more of the rows through costs more than it saves.
 const MOST_PASSING: f64 = 0.8;
@@ -30,6 +30,9 @@ const MOST_PASSING: f64 = 0.8;
 pub struct Input {
     pub number: usize,
     table: Arc<Table>,
+    /// Those of its table, and then any that are `joined`.
+    all_columns: SchemaRef,
+    joined: Option<Arc<JoinedColumns>>,
     /// Whether its shard key is ever NULL. Such rows may be in any partition.
     has_null_keys: bool,
     /// The table's columns that it gives. `schema` and `estimate` describe these.
@@ -43,27 +46,13 @@ pub struct Input {
 }
 
 /// The plan's `logical` steps, with an [`Input`] in each scan of a stored table.
-pub fn with_inputs(logical: LogicalPlan, plan: &ExactPlan) -> Result<LogicalPlan> {
+pub fn with_inputs(logical: LogicalPlan, plan: &ExactPlan, pieces: &Pieces) -> Result<LogicalPlan> {
     let replace = |node| match &node {
         LogicalPlan::TableScan(scan) if let Some((number, table)) = ExactPlan::input_of(scan) => {
-            let columns =
-                scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
-            let estimate = measure(number, table, &plan.segments[number], &columns);
-            let has_nulls =
-                |key: usize| plan.segments[number].iter().any(|stored| stored.info.columns.of(key).nulls > 0);
-            let has_null_keys = table.shard_key.is_some_and(has_nulls);
-            let (table, schema) = (table.clone(), scan.projected_schema.clone());
-            let input = Input {
-                number,
-                table,
-                has_null_keys,
-                columns,
-                schema,
-                estimate,
-                conditions: Vec::new(),
-                identity: Vec::new(),
-            };
-            Ok(Transformed::yes(input.into_plan()))
+            Ok(Transformed::yes(Input::new(plan, scan, (number, table)).into_plan()))
+        }
+        LogicalPlan::TableScan(scan) if let Some(source) = WideSource::of(scan) => {
+            Ok(Transformed::yes(Input::wide(plan, scan, source, pieces).into_plan()))
         }
         LogicalPlan::TableScan(scan) if let Some(rows) = plan.given_to(scan) => {
             let rows = scan.projection.as_ref().map_or(Ok(rows.clone()), |columns| rows.project(columns))?;
@@ -77,7 +66,8 @@ pub fn with_inputs(logical: LogicalPlan, plan: &ExactPlan) -> Result<LogicalPlan
 
 /// From the segments that the query has not ruled out.
 fn measure(number: usize, table: &Table, segments: &[Arc<Stored>], columns: &[usize]) -> Estimate {
-    let rows = segments.iter().map(|stored| stored.info.rows as f64).sum::<f64>().max(1.0);
+    let rows = segments.iter().map(|stored| stored.info.stored_rows as f64).sum::<f64>().max(1.0);
+    let live_rows = segments.iter().map(|stored| stored.live_rows() as f64).sum::<f64>().max(1.0);
     let column = |&at: &usize| {
         let stats = Vec::from_iter(segments.iter().map(|stored| stored.info.columns.of(at)));
         let stats = || stats.iter();
@@ -97,11 +87,11 @@ fn measure(number: usize, table: &Table, segments: &[Arc<Stored>], columns: &[us
                 .primitive_width()
                 .map_or(16.0 + f64::from(if longest > 12 { longest / 2 } else { 0 }), |it| it as f64),
             is_shard_key: table.shard_key == Some(at),
-            source: Source { id: number as u64, rows },
+            source: BaseTable { id: number as u64, rows: live_rows },
         }
     };
     let below = Below { scanned: rows, decoded: rows, ..Below::default() };
-    Estimate { rows, columns: columns.iter().map(column).collect(), below }
+    Estimate { rows: live_rows, columns: columns.iter().map(column).collect(), below }
 }
 
 /// Moves filters into the scans right below them, which then need not give the columns that only filters read.
@@ -131,6 +121,52 @@ pub fn absorb_filters(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 impl Input {
+    /// Its estimate has just the table's own columns.
+    fn new(plan: &ExactPlan, scan: &TableScan, (number, table): (usize, &Arc<Table>)) -> Self {
+        let (segments, own) = (&plan.segments[number], table.schema.fields().len());
+        let columns = scan.projection.clone().unwrap_or_else(|| (0..own).collect());
+        let has_nulls = |key: usize| segments.iter().any(|stored| stored.info.columns.of(key).nulls > 0);
+        Self {
+            number,
+            table: table.clone(),
+            all_columns: scan.source.schema(),
+            joined: None,
+            has_null_keys: table.shard_key.is_some_and(has_nulls),
+            estimate: measure(
+                number,
+                table,
+                segments,
+                &Vec::from_iter(columns.iter().copied().filter(|&at| at < own)),
+            ),
+            columns,
+            schema: scan.projected_schema.clone(),
+            conditions: Vec::new(),
+            identity: Vec::new(),
+        }
+    }
+
+    fn wide(plan: &ExactPlan, scan: &TableScan, source: &WideSource, pieces: &Pieces) -> Self {
+        let WideSource { widening, inputs, tables, .. } = source;
+        let mut input = Self::new(plan, scan, (widening.input, &tables[0]));
+        for at in input.columns.iter().filter_map(|at| at.checked_sub(tables[0].schema.fields().len())) {
+            let JoinedColumn { edge, column, .. } = widening.columns[at];
+            let partner = widening.edges[edge].partner;
+            let of_partner = |column| measure(partner, &tables[1 + edge], &plan.segments[partner], &[column]);
+            input.estimate.columns.push(match column {
+                Some(column) => {
+                    Column { is_shard_key: false, repeated_share: 1.0, ..of_partner(column).columns[0] }
+                }
+                None => {
+                    Column { range: Some((1, 1)), null_share: 0.0, ..Column::unknown(&DataType::Int8, 1.0) }
+                }
+            });
+        }
+        let partners = widening.edges.iter().map(|edge| pieces.segments_of(edge.partner)).collect();
+        input.joined =
+            Some(JoinedColumns { widening: widening.clone(), inputs: inputs.clone(), partners }.into());
+        input
+    }
+
     pub fn into_plan(self) -> LogicalPlan {
         LogicalPlan::TableScan(TableScan {
             table_name: TableReference::bare(self.table.name.as_str()),
@@ -140,6 +176,31 @@ impl Input {
             fetch: None,
             statistics_requests: BTreeSet::new(),
             source: provider_as_source(Arc::new(self)),
+        })
+    }
+
+    /// The input that a filter reads, its shard key and the positions that it wants, if it wants a few values of that key.
+    pub fn sought_by(filter: &Filter, plan: &ExactPlan) -> Option<(usize, usize, Vec<Position>)> {
+        let LogicalPlan::TableScan(scan) = &*filter.input else { return None };
+        let (number, table) = ExactPlan::input_of(scan)?;
+        let key = table.schema.field(table.shard_key?).name();
+        let tests_key = |predicate: &&Expr| predicate.column_refs().iter().any(|it| it.name == *key);
+        let mut predicates = split_conjunction(&filter.predicate).into_iter().filter(tests_key).peekable();
+        let mut input = predicates.peek().map(|_| Self::new(plan, scan, (number, table)))?;
+        predicates.for_each(|predicate| _ = input.take_over(predicate));
+        Some((number, table.shard_key?, input.sought()?))
+    }
+
+    /// The positions outside which no row passes its conditions, ascending.
+    fn sought(&self) -> Option<Vec<Position>> {
+        let key = self.table.shard_key?;
+        self.conditions.iter().find_map(|(condition, _)| match *condition {
+            Condition::Between { column, low, high } if column == key && low == high => {
+                Some(SoughtValues::integer(low).positions())
+            }
+            Condition::Among { column, ref keys } if column == key => keys.positions().map(Vec::from),
+            Condition::Predicate(ref predicate) => Some(predicate.sought_in(key)?.positions()),
+            _ => None,
         })
     }
 
@@ -177,7 +238,9 @@ impl Input {
                     | Expr::OuterReferenceColumn(..)
             ))
         };
-        if predicate.is_volatile() || predicate.exists(is_subquery).ok()? {
+        let tests_place =
+            predicate.column_refs().iter().any(|it| MergePlan::PLACE_COLUMNS.contains(&it.name()));
+        if tests_place || predicate.is_volatile() || predicate.exists(is_subquery).ok()? {
             return None;
         }
         let condition = match as_range(predicate, &self.schema) {
@@ -234,7 +297,7 @@ impl Input {
 #[async_trait]
 impl TableProvider for Input {
     fn schema(&self) -> SchemaRef {
-        without_logical_types(&self.table.schema)
+        self.all_columns.clone()
     }
 
     fn table_type(&self) -> TableType {
@@ -256,11 +319,13 @@ impl TableProvider for Input {
         conditions.sort_by(|a, b| rank(a).total_cmp(&rank(b)));
         let shard_key = self.columns.iter().position(|&column| self.table.shard_key == Some(column));
         ScanExec::of(Arc::new(Scan {
+            sought: self.sought(),
             input: self.number,
             table: TableProvider::schema(self),
             conditions: conditions.into_iter().map(|(condition, _)| condition).collect(),
             columns: self.columns.clone(),
             shard_key: shard_key.map(|at| (at, self.has_null_keys)),
+            joined: self.joined.clone(),
         }))
     }
 }

@@ -14,7 +14,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::estimate::{Below, Column, Estimate, Source};
+use super::estimate::{BaseTable, Below, Column, Estimate};
 use crate::physical::{Batches, BatchesExec};
 use crate::scan::{KeyFilter, compacted};
 
@@ -63,7 +63,7 @@ impl Materialized {
             }
             result.estimate.columns.push(Column {
                 is_shard_key: false,
-                source: Source { id, rows: count },
+                source: BaseTable { id, rows: count },
                 ..column
             });
         }

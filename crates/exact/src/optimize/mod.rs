@@ -16,6 +16,7 @@ mod exchange;
 mod input;
 mod join;
 mod materialized;
+mod needed;
 mod order;
 mod reduce;
 mod selectivity;
@@ -29,6 +30,7 @@ pub use self::estimate::Estimate;
 pub use self::exchange::Network;
 pub use self::input::{Input, with_inputs};
 pub use self::materialized::Materialized;
+pub use self::needed::Needed;
 
 /// A plan, and what it is expected to give.
 #[derive(Clone)]

@@ -4,19 +4,19 @@
 //! the repeats whenever that has grown severalfold, with a hash table that only one group uses at a time. The buffer is also
 //! the state that travels, so merging two is a copy.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::Hash;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef};
 use ballpark_sql::dialect::collect::{self, Collector, EachGroup, OneGroup, for_each_valid};
+use ballpark_storage::text_list;
 use bytemuck::{Pod, bytes_of, pod_read_unaligned};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility};
-use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashSet, HashTable};
+use hashbrown::HashSet;
 
 /// A shorter buffer is not worth a hash table until the end.
 const LEAST_COMPACTED_BYTES: usize = 1 << 10;
@@ -26,8 +26,6 @@ const MOST_SLACK_BYTES: usize = 1 << 20;
 const TABLE_OVERHEAD: usize = 2;
 /// A cancellation is noticed after at most so many bytes of one buffer.
 const BYTES_BETWEEN_CHECKS: usize = 1 << 20;
-/// A text follows one byte with its length, or else this byte and eight with its length.
-const LONG_TEXT: u8 = u8::MAX;
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct CountDistinct;
@@ -102,7 +100,7 @@ impl Layout {
             Self::Bits32 => remove_repeated_numbers::<u32>(&mut values.bytes),
             Self::Bits64 => remove_repeated_numbers::<u64>(&mut values.bytes),
             Self::Bits128 => remove_repeated_numbers::<u128>(&mut values.bytes),
-            Self::Text => remove_repeated_texts(&mut values.bytes),
+            Self::Text => Ok(text_list::remove_repeats(&mut values.bytes)?),
         };
         values.distinct_bytes = values.bytes.len();
         count
@@ -127,7 +125,7 @@ impl Collector for Layout {
                 let values = cast(values, &DataType::Utf8View)?;
                 let texts = values.as_string_view();
                 for_each_valid(texts, filter, |row| {
-                    append_text(texts.value(row), &mut groups[group_of(row)].bytes)
+                    text_list::append(texts.value(row), &mut groups[group_of(row)].bytes)
                 });
             }
         }
@@ -172,27 +170,6 @@ fn append_numbers<const WIDTH: usize>(
     for_each_valid(values, filter, |row| groups[group_of(row)].bytes.extend_from_slice(&numbers[row]));
 }
 
-fn append_text(text: &str, bytes: &mut Vec<u8>) {
-    if text.len() < usize::from(LONG_TEXT) {
-        bytes.push(text.len() as u8);
-    } else {
-        bytes.push(LONG_TEXT);
-        bytes.extend_from_slice(bytes_of(&(text.len() as u64)));
-    }
-    bytes.extend_from_slice(text.as_bytes());
-}
-
-/// The text that begins at `start`, with its length before it.
-fn text_at(bytes: &[u8], start: usize) -> &[u8] {
-    let length = match bytes[start] {
-        LONG_TEXT => {
-            size_of::<u64>() + pod_read_unaligned::<u64>(&bytes[start + 1..][..size_of::<u64>()]) as usize
-        }
-        short => usize::from(short),
-    };
-    &bytes[start..=start + length]
-}
-
 fn remove_repeated_numbers<T: Pod + Eq + Hash>(bytes: &mut Vec<u8>) -> Result<usize> {
     let (width, mut kept) = (size_of::<T>(), 0);
     ballpark_memory::afford(TABLE_OVERHEAD * bytes.len())?;
@@ -209,36 +186,4 @@ fn remove_repeated_numbers<T: Pod + Eq + Hash>(bytes: &mut Vec<u8>) -> Result<us
     }
     bytes.truncate(kept);
     Ok(seen.len())
-}
-
-fn remove_repeated_texts(bytes: &mut Vec<u8>) -> Result<usize> {
-    let (mut start, mut count) = (0, 0);
-    while start < bytes.len() {
-        (start, count) = (start + text_at(bytes, start).len(), count + 1);
-    }
-    ballpark_memory::afford(TABLE_OVERHEAD * count * size_of::<usize>())?;
-    let (mut starts, hasher) = (HashTable::with_capacity(count), DefaultHashBuilder::default());
-    let (mut start, mut kept, mut next_check) = (0, 0, 0);
-    while start < bytes.len() {
-        if start >= next_check {
-            ballpark_memory::carry_on()?;
-            next_check = start + BYTES_BETWEEN_CHECKS;
-        }
-        let text = text_at(bytes, start);
-        let (length, hash) = (text.len(), hasher.hash_one(text));
-        if let Entry::Vacant(entry) = starts.entry(
-            hash,
-            |&other| text_at(bytes, other) == text,
-            |&other| hasher.hash_one(text_at(bytes, other)),
-        ) {
-            entry.insert(kept);
-            if kept < start {
-                bytes.copy_within(start..start + length, kept);
-            }
-            kept += length;
-        }
-        start += length;
-    }
-    bytes.truncate(kept);
-    Ok(starts.len())
 }

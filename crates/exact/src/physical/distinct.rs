@@ -2,7 +2,7 @@
 //!
 //! DataFusion's COUNT(DISTINCT) begins with a table of tens of kilobytes for each group, and makes thousands of those before it next
 //! counts its memory. This one takes only what its texts need, so it is counted in time, and can spill. Of rows, DataFusion's
-//! counts a whole batch for each one. And a STRING_AGG that sorts its texts takes kilobytes for each that is a view.
+//! counts a whole batch for each one.
 
 use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
@@ -16,21 +16,22 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
-use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    self, Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, LogicalPlan, Signature,
-    Volatility, WindowFunctionDefinition,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, LogicalPlan, Signature, Volatility,
+    WindowFunctionDefinition,
 };
 
 use super::count_distinct::CountDistinct;
+use super::string_agg::SortedStringAgg;
 
 /// What the allocator adds to each text.
 const TEXT_OVERHEAD: usize = 16;
 
-/// The plan, with [`CountDistinct`] in the place of each count that it supports, and [`CountTexts`] for rows and for windows.
+/// The plan, with [`CountDistinct`] and [`SortedStringAgg`] in the place of each call that they support, and [`CountTexts`] for
+/// rows and for windows.
 pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up(|node| {
         if !matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
@@ -41,11 +42,6 @@ pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
             name == "count"
                 && is_distinct
                 && matches!(args, [it] if it.get_type(&schema).is_ok_and(|of| of.is_string() || of.is_nested()))
-        };
-        let copy = |text: &mut Expr| {
-            if text.as_literal().is_none() && text.get_type(&schema).is_ok_and(|of| of == DataType::Utf8View) {
-                *text = logical_expr::cast(std::mem::take(text), DataType::LargeUtf8);
-            }
         };
         node.map_expressions(|expr| {
             let (name, ours) = (names.save(&expr), Arc::new(AggregateUDF::from(CountTexts)));
@@ -59,11 +55,8 @@ pub fn with_small_sets(plan: LogicalPlan) -> Result<LogicalPlan> {
                 {
                     it.func = ours
                 }
-                Expr::AggregateFunction(AggregateFunction { func, params })
-                    if func.name() == "string_agg" && (params.distinct || !params.order_by.is_empty()) =>
-                {
-                    let keys = params.order_by.iter_mut().map(|by| &mut by.expr);
-                    params.args.iter_mut().take(1).chain(keys).for_each(copy)
+                Expr::AggregateFunction(it) if SortedStringAgg::supports(it) => {
+                    it.func = Arc::new(SortedStringAgg.into())
                 }
                 Expr::WindowFunction(it) if is_one(it.fun.name(), it.params.distinct, &it.params.args) => {
                     it.fun = WindowFunctionDefinition::AggregateUDF(ours)

@@ -1,6 +1,6 @@
 //! Lets joins and windows be stopped.
 //!
-//! A closed sandbox ends each task when it next yields, and DataFusion yields only where rows come in. A
+//! A closed sandbox ends a task only once it has yielded, and DataFusion yields only where rows come in. A
 //! join can work for hours on one batch of them. If it gives rows, it is made to yield as it gives them.
 //! If its condition rejects them all, the condition itself fails once the sandbox has closed.
 //! A window can take as long over one batch, if each row's frame is large, so its aggregate fails likewise.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
-use ballpark_error::Error;
-use ballpark_sql::{Sweep, in_turn};
+use ballpark_error::{Code, Error};
+use ballpark_sql::{Sweep, has_one_sided_test, in_turn};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
@@ -17,9 +17,6 @@ use futures::{StreamExt, TryStreamExt};
 
 use super::through::{Output, Plan, Through, ThroughExec};
 use crate::node::Sandbox;
-
-/// The code of the error that ends such an attempt.
-pub const TOO_MANY_PAIRS: &str = "too_many_pairs";
 
 const PAIRS_A_ROW: u64 = 32;
 /// An EXISTS may try so many for each that a join may list, since a sort is dearer than a reduction.
@@ -34,7 +31,7 @@ pub struct Pairs {
 }
 
 fn end_attempt() {
-    Sandbox::end_here(Error::user(TOO_MANY_PAIRS, "a join lists far more pairs than it takes rows"));
+    Sandbox::end_here(Error::user(Code::TooManyPairs, "a join lists far more pairs than it takes rows"));
 }
 
 /// For one attempt on one node. It returns a condition, until that has been asked of more pairs than its last argument.
@@ -54,10 +51,10 @@ pub fn counting_tries() -> ScalarUDF {
     create_udf("counting_tries", types, DataType::Boolean, Volatility::Immutable, Arc::new(count))
 }
 
-/// With [`counting_tries`] around the condition of each EXISTS that a sort could answer.
+/// With [`counting_tries`] around the condition of each EXISTS that a sort could answer, and of each outer join that tests one side.
 pub fn with_tries_counted(plan: LogicalPlan, counter: &ScalarUDF, spare: u64) -> Result<LogicalPlan> {
     plan.transform_up(|step| match step {
-        LogicalPlan::Join(mut join) if Sweep::of_join(&join).is_some() => {
+        LogicalPlan::Join(mut join) if Sweep::of_join(&join).is_some() || has_one_sided_test(&join) => {
             join.filter = join.filter.map(|test| {
                 let each =
                     test.column_refs().into_iter().min().cloned().map(Expr::Column).unwrap_or_default();

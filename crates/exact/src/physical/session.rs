@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use ballpark_sql::dialect::{Quantile, Quantiles};
 use ballpark_sql::with_guards;
 use bytes::Bytes;
@@ -43,6 +43,7 @@ use super::codec::Codec;
 use super::count_distinct::CountDistinct;
 use super::distinct::{CountTexts, with_small_sets};
 use super::drained::with_shuffles_drained;
+use super::first_rows::{FirstRow, with_first_rows};
 use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
@@ -51,6 +52,7 @@ use super::pairs::{counting_tries, with_tries_counted};
 use super::partitions::SpillWindows;
 use super::percentiles::with_shared_percentiles;
 use super::sink::Sunk;
+use super::string_agg::SortedStringAgg;
 use super::tallies::with_distinct_keys;
 use super::thinning::{Thinned, with_thinned_percentiles};
 use super::through::Through;
@@ -91,7 +93,7 @@ const RUNAWAY_ROWS: (f64, f64) = (1e9, 32.0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manner {
     Quick,
-    /// Slower, but every join, sort, window and count of distinct values can spill, batches are smaller, and streams are fewer.
+    /// Slower, but every join, sort, window and count of distinct values can spill, batches are smaller, and streams and threads are fewer.
     Frugal,
     /// The same, but what cannot always spill does not share its budget. Its share would depend on what else runs at the time.
     /// And percentiles are found by sorting.
@@ -117,7 +119,7 @@ impl Setting {
     ) -> Result<Self> {
         if row_bytes > ballpark_memory::total() / ROWS_IN_MEMORY {
             let message = format!("one row may take {} MiB; use fewer columns of long text", row_bytes >> 20);
-            return Err(Error::user("too_large", message).into());
+            return Err(Error::user(Code::TooLarge, message).into());
         }
         let mut distributed = DistributedConfig::default();
         // It would send each operator's metrics back, and nothing reads them. Turn it on to profile a plan.
@@ -169,12 +171,16 @@ impl Setting {
         static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
             let mut all = SessionStateDefaults::default_aggregate_functions();
             all.extend(ballpark_sql::aggregate_functions().into_iter().map(Arc::new));
-            all.extend([CountTexts.into(), CountDistinct.into()].map(Arc::new));
+            all.extend(
+                [CountTexts.into(), CountDistinct.into(), FirstRow.into(), SortedStringAgg.into()]
+                    .map(Arc::new),
+            );
             all.extend([Quantile::Continuous, Quantile::Discrete].map(|it| Arc::new(Quantiles(it).into())));
             all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
         });
         let mut windows = SessionStateDefaults::default_window_functions();
         windows.push(Arc::new(Thinned.into()));
+        windows.push(Arc::new(ballpark_sql::asof::Carried.into()));
         SessionStateBuilder::new()
             .with_scalar_functions(SCALARS.iter().chain([&self.tries]).cloned().collect())
             .with_aggregate_functions(AGGREGATES.clone())
@@ -266,7 +272,8 @@ impl Planner {
         if is_frugal {
             logical = with_distinct_keys(logical)?;
         }
-        let mut logical = stoppable(with_shared_percentiles(with_small_sets(with_guards(logical)?)?)?)?;
+        let logical = with_first_rows(with_guards(logical)?)?;
+        let mut logical = stoppable(with_shared_percentiles(with_small_sets(logical)?)?)?;
         if is_frugal {
             logical = with_copied_texts(logical, self.batch_rows())?;
         }

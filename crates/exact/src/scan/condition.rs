@@ -43,7 +43,9 @@ impl Condition {
     /// Whether a segment's statistics show that none of its rows pass.
     pub fn rules_out(&self, segment: &SegmentInfo) -> bool {
         let (Self::Between { column, .. } | Self::Among { column, .. }) = self else { return false };
-        segment.columns.of(*column).range.is_some_and(|(least, greatest)| match self {
+        // A joined column comes after those that have statistics.
+        let stats = (*column < segment.columns.len()).then(|| segment.columns.of(*column));
+        stats.and_then(|stats| stats.range).is_some_and(|(least, greatest)| match self {
             Self::Between { low, high, .. } => least.max(*low) > greatest.min(*high),
             Self::Among { keys, .. } => !keys.may_hold_between(least, greatest),
             Self::Predicate(_) => false,
@@ -63,10 +65,11 @@ impl Condition {
         match self {
             Self::Between { column, low, high } => rows.between(*column, *low, *high),
             Self::Among { column, keys } => keys.passing(rows, *column, type_of(*column)),
-            Self::Predicate(predicate) => match *predicate.columns() {
-                [column] if *type_of(column) == DataType::Utf8View => rows
+            Self::Predicate(predicate) => match (predicate.candidates(rows)?, predicate.columns()) {
+                (rows, _) if rows.is_empty() => Ok(Rows::new()),
+                (rows, &[column]) if *type_of(column) == DataType::Utf8View => rows
                     .matching(column, |texts| truths(&predicate.evaluate(vec![texts.clone()], texts.len())?)),
-                ref columns => {
+                (rows, columns) => {
                     let arguments = columns.iter().map(|&column| rows.read(column, type_of(column)));
                     Ok(rows.filter(&truths(
                         &predicate.evaluate(arguments.collect::<Result<_>>()?, rows.len())?,

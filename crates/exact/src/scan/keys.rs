@@ -6,7 +6,7 @@ use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::compute::{cast, max, min};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_storage::Rows;
+use ballpark_storage::{Position, Rows, positions};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const MOST_BITS_A_KEY: u64 = 128;
 const CACHED_BITS: u64 = 1 << 21;
 const HASHED_BITS_A_KEY: u64 = 32;
+/// The positions travel with every request for a scan.
+const MOST_SOUGHT: usize = 4096;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeyFilter {
@@ -25,6 +27,9 @@ pub struct KeyFilter {
     bits: Bytes,
     count: u64,
     id: u64,
+    /// If the keys are few, where each lies in a table that is sharded by it, ascending. Only a planner needs them.
+    #[serde(skip)]
+    positions: Option<Vec<Position>>,
 }
 
 impl KeyFilter {
@@ -34,6 +39,8 @@ impl KeyFilter {
         if !parts.iter().all(|part| is_key(part.data_type())) {
             return Ok(None);
         }
+        let is_few = parts.iter().map(|part| part.len()).sum::<usize>() <= MOST_SOUGHT;
+        let positions = is_few.then(|| positions_of(parts)).transpose()?;
         let parts: Vec<Int64Array> = parts.iter().map(integers).collect::<Result<_>>()?;
         let low = parts.iter().filter_map(min).min().unwrap_or(0);
         let high = parts.iter().filter_map(max).max().unwrap_or(0);
@@ -51,7 +58,11 @@ impl KeyFilter {
         }
         let count = bits.iter().map(|byte| u64::from(byte.count_ones())).sum();
         let id = xxh3_64_with_seed(&bits, low as u64);
-        Ok(Some(Self { low, high, hash_bits, bits: bits.into(), count, id }))
+        Ok(Some(Self { low, high, hash_bits, bits: bits.into(), count, id, positions }))
+    }
+
+    pub fn positions(&self) -> Option<&[Position]> {
+        self.positions.as_deref()
     }
 
     /// The same for filters that pass the same keys.
@@ -108,6 +119,18 @@ impl KeyFilter {
             |key: i64| self.hash_bits.map_or(key.wrapping_sub(self.low) as u64, |bits| hashed(key, bits));
         Ok(integers(keys)?.iter().map(|key| key.is_some_and(|key| is_set(&self.bits, place(key)))).collect())
     }
+}
+
+/// Integers of every width, and dates, have the positions of the same numbers in 64 bits.
+fn positions_of(parts: &[ArrayRef]) -> Result<Vec<Position>> {
+    let mut all = Vec::new();
+    for part in parts {
+        let stored = if part.data_type().is_string() { DataType::Utf8View } else { DataType::Int64 };
+        all.extend(positions(Some(&cast(part, &stored)?), part.len(), 0));
+    }
+    all.sort_unstable();
+    all.dedup();
+    Ok(all)
 }
 
 /// A text stands for its hash.

@@ -13,6 +13,10 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use ballpark_catalog::LocatedSegment;
+use ballpark_plan::Widening;
+use ballpark_sql::Input;
+use ballpark_storage::Position;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::ExecutionPlan;
@@ -40,6 +44,19 @@ pub struct Scan {
     pub columns: Vec<usize>,
     /// The place of the shard key among `columns`, and whether it may be NULL.
     pub shard_key: Option<(usize, bool)>,
+    /// If a join or a list wants only a few values of the shard key, their positions, ascending. Rows elsewhere need not be read.
+    pub sought: Option<Vec<Position>>,
+    /// Present if `table` has joined columns.
+    pub joined: Option<Arc<JoinedColumns>>,
+}
+
+/// All that a worker needs to widen a segment.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct JoinedColumns {
+    pub widening: Widening,
+    pub inputs: Vec<Input>,
+    /// For each edge, all the segments of its partner.
+    pub partners: Vec<Vec<LocatedSegment>>,
 }
 
 impl ScanExec {

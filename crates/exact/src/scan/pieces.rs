@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use ballpark_catalog::Stored;
+use ballpark_catalog::{Located, LocatedSegment, SegmentSpec, Stored};
 use ballpark_plan::ExactPlan;
 use ballpark_storage::{Position, SegmentId, positions_of_partition};
 use itertools::Itertools;
@@ -23,6 +23,8 @@ const PIECE_ROWS: RangeInclusive<u64> = 256..=1 << 17;
 const PIECE_BYTES: u64 = 32 << 20;
 /// A piece is read in parts. A holder has several copies of one for each stream that asks, however little memory it has.
 const PART_BYTES: u64 = 8 << 20;
+/// Under a small limit, a long run of deleted rows would otherwise take very many reads.
+const LEAST_LIMITED_PART: u64 = 2048;
 /// Small pieces are taken together up to this many rows, since starting a fragment's steps has a price.
 const UNIT_ROWS: usize = 1 << 17;
 /// In an aligned fragment, every partition's unit reads its part of each piece that has no partition.
@@ -32,7 +34,8 @@ const MOST_UNPARTITIONED: usize = 16;
 pub struct Piece {
     pub number: u32,
     pub input: usize,
-    pub segment: SegmentId,
+    pub segment: SegmentSpec,
+    pub mask_files: Vec<Located>,
     /// The addresses of the best holders that there were when the attempt began.
     pub holders: Vec<String>,
     /// Its other holders, which may be well again by the time that those are not.
@@ -46,6 +49,11 @@ pub struct Piece {
 }
 
 impl Piece {
+    pub(super) fn located(&self) -> LocatedSegment {
+        let Self { segment, holders, mask_files, .. } = self.clone();
+        LocatedSegment { spec: segment, holders, mask_files }
+    }
+
     pub(super) fn parts(&self) -> impl Iterator<Item = Self> {
         let part =
             |start: u32| Self { rows: start..self.rows.end.min(start + self.part_rows), ..self.clone() };
@@ -73,7 +81,7 @@ fn rows_within(bytes: u64, stored: &Stored) -> u32 {
 
 /// Less than a page only if its average rows are that long, since each part checks the whole page.
 fn part_rows(stored: &Stored) -> u32 {
-    let on_average = PART_BYTES * stored.info.rows / stored.info.bytes.max(1);
+    let on_average = PART_BYTES * stored.info.stored_rows / stored.info.bytes.max(1);
     on_average.clamp(1, rows_within(PART_BYTES, stored).into()) as u32
 }
 
@@ -82,7 +90,7 @@ fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Arc<Stored>, Range<u32
     let segments = plan.segments.iter().enumerate();
     segments.flat_map(|(input, segments)| segments.iter().map(move |stored| (input, stored))).flat_map(
         |(input, stored)| {
-            let rows = stored.info.rows as u32;
+            let rows = stored.info.stored_rows as u32;
             let most = rows_within(PIECE_BYTES, stored);
             let starts = (0..rows).step_by(most as usize);
             starts.map(move |start| (input, stored, start..rows.min(start.saturating_add(most))))
@@ -115,11 +123,12 @@ impl Pieces {
                 spares.extend(holders.extract_if(.., |holder| is_suspect(holder)));
             }
             let (segment, partition) =
-                (stored.info.id, stored.info.partition.map(|own| own.among(partitions).start));
+                (SegmentSpec::of(&stored), stored.info.partition.map(|own| own.among(partitions).start));
             by_input[input].push(Piece {
                 number,
                 input,
                 segment,
+                mask_files: Located::masks_of([&*stored], &latest),
                 holders,
                 spares,
                 partition,
@@ -131,6 +140,22 @@ impl Pieces {
         Self { by_input, partitions }
     }
 
+    /// For a query that ends once it has so many rows, and so should not read many more at once.
+    pub fn in_parts_of(mut self, enough_rows: Option<u64>) -> Self {
+        let most = enough_rows.map_or(u64::MAX, |rows| rows.max(LEAST_LIMITED_PART));
+        for piece in self.by_input.iter_mut().flatten() {
+            piece.part_rows = most.min(piece.part_rows.into()) as u32;
+        }
+        self
+    }
+
+    /// Each segment of an input, with all its holders. They are the same in every attempt, unless a copy has moved.
+    pub fn segments_of(&self, input: usize) -> Vec<LocatedSegment> {
+        let firsts = self.by_input[input].iter().filter(|piece| piece.rows.start == 0);
+        let holders = |piece: &Piece| piece.holders.iter().chain(&piece.spares).cloned().sorted().collect();
+        firsts.map(|piece| LocatedSegment { holders: holders(piece), ..piece.located() }).collect()
+    }
+
     fn all(&self) -> impl Iterator<Item = &Piece> {
         self.by_input.iter().flatten()
     }
@@ -139,15 +164,20 @@ impl Pieces {
         self.all().flat_map(|piece| &piece.holders).collect()
     }
 
-    /// Each segment with all its holders, once for each of its pieces.
+    /// Each file with all its holders, once for each piece that needs it.
     pub fn copies(&self) -> impl Iterator<Item = (SegmentId, impl Iterator<Item = &String>)> {
-        self.all().map(|piece| (piece.segment, piece.holders.iter().chain(&piece.spares)))
+        self.all().flat_map(|piece| {
+            let masks = piece.mask_files.iter().map(|file| (file.id, file.holders.iter().chain(&[])));
+            masks.chain([(piece.segment.id(), piece.holders.iter().chain(&piece.spares[..]))])
+        })
     }
 
     /// The partitions that have a piece with no live holder, or of a segment that is `lost`. An unpartitioned piece has
     /// rows of them all.
     pub fn unreachable(&self, lost: &HashSet<SegmentId>) -> Vec<u32> {
-        let lost = self.all().filter(|piece| piece.holders.is_empty() || lost.contains(&piece.segment));
+        let lost = self.all().filter(|piece| {
+            piece.holders.is_empty() || piece.segment.files().any(|file| lost.contains(&file))
+        });
         let lost: Option<BTreeSet<u32>> = lost.map(|piece| piece.partition).collect();
         lost.map_or_else(|| (0..self.partitions).collect(), Vec::from_iter)
     }
@@ -239,7 +269,8 @@ struct Unread {
 
 impl Fractions {
     pub fn new(plan: &ExactPlan, progress: watch::Sender<Progress>) -> Self {
-        let rows = plan.segments.iter().map(|segments| segments.iter().map(|stored| stored.info.rows).sum());
+        let rows =
+            plan.segments.iter().map(|segments| segments.iter().map(|stored| stored.info.stored_rows).sum());
         let rows: Vec<u64> = rows.collect();
         let pieces = cut(plan).map(|(input, _, rows)| Some((input, rows.len() as u64))).collect();
         let fractions = Self { unread: Mutex::new(Unread { pieces, rows: rows.clone() }), rows, progress };
@@ -256,6 +287,14 @@ impl Fractions {
             |piece: &Option<(usize, u64)>| piece.is_some_and(|(input, _)| inputs.contains(&input));
         let numbers = self.unread.lock().pieces.iter().positions(is_theirs).map(|at| at as u32).collect_vec();
         self.count(&numbers);
+    }
+
+    pub fn note_cost(&self, attempt: uuid::Uuid, node: &str, cost: ballpark_scheduler::cost::Cost) {
+        // The next count wakes whoever watches.
+        self.progress.send_if_modified(|progress| {
+            progress.spent.insert((attempt, node.into()), cost);
+            false
+        });
     }
 
     pub fn count(&self, read: &[u32]) {
@@ -281,7 +320,8 @@ mod tests {
             Piece {
                 number,
                 input: 0,
-                segment: 0.into(),
+                segment: SegmentSpec::whole(0.into()),
+                mask_files: Vec::new(),
                 holders,
                 spares,
                 partition,

@@ -3,9 +3,13 @@
 //! Every key column becomes one 64-bit word for each row, so one tight loop serves all types, and two narrow
 //! columns share a word. A lone small word, which is what most ids are, indexes an array and is never hashed.
 
+mod axes;
+mod grid;
 mod packing;
 mod table;
 mod words;
+
+use std::hint::select_unpredictable;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
@@ -14,6 +18,8 @@ use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_memory::compact;
 
+pub use self::axes::Axes;
+pub use self::grid::Grid;
 use self::packing::Packing;
 use self::table::{BLOCK_ROWS, Table};
 use self::words::{Spellings, words};
@@ -54,6 +60,11 @@ impl Dictionary {
         }
     }
 
+    /// Of one column whose words are below `limit`, which all index the array.
+    pub fn direct(limit: usize) -> Self {
+        Self { direct: vec![ABSENT; limit], direct_limit: limit as u64, ..Self::new(1, 0) }
+    }
+
     pub fn len(&self) -> usize {
         self.len as usize
     }
@@ -86,7 +97,11 @@ impl Dictionary {
         for (first, ids) in (0..).step_by(BLOCK_ROWS).zip(ids.chunks_mut(BLOCK_ROWS)) {
             self.probe(&packed, first, ids);
             if let Some(nulls) = &nulls {
-                (first..).zip(&mut *ids).for_each(|(row, id)| *id |= ABSENT * u32::from(nulls.is_null(row)));
+                // A lone column has only one key with a NULL in it.
+                let null = if keys.len() == 1 { self.with_nulls.find(&[0, 0]) } else { ABSENT };
+                (first..)
+                    .zip(&mut *ids)
+                    .for_each(|(row, id)| *id = select_unpredictable(nulls.is_null(row), null, *id));
             }
             for &at in absent(ids, &mut unknown) {
                 let (row, known) = (first + usize::from(at), self.len);

@@ -20,7 +20,7 @@ use crate::join::{Index, rows_by_id};
 use crate::lineage::{count_columns, returned_columns};
 use crate::perfect::{Format, PerfectTable};
 use crate::sample::HeavyKeys;
-use crate::shuffle::{KeyFilter, Parcel, fingerprint};
+use crate::shuffle::{KeyFilter, ShuffleBlock, fingerprint};
 use crate::{Counts, Prepared, Program, Segments};
 
 /// Every worker is told of a side's heavy keys, but of no more than this. Lighter ones then count as usual.
@@ -66,18 +66,21 @@ impl Program {
         segments: &Segments,
         stop: Stop,
     ) -> Result<Vec<Bytes>> {
-        let (of, partitions) = (&self.recipe().lookups[lookup], self.recipe().partitions);
+        let (of, partitions) = (&self.worker_plan().lookups[lookup], self.worker_plan().partitions);
         if of.is_of_outliers {
             return Ok(vec![self.gather(lookup, partitions, &[partition], segments, stop)?]);
         }
-        let (ranges, types) = (of.ranges(partitions), of.rows.types(self.recipe()));
+        let (ranges, types) = (of.ranges(partitions), of.rows.types(self.worker_plan()));
         let mut pieces = vec![Vec::new(); ranges as usize];
         let mut flush = |frames: Vec<Vec<ArrayRef>>, rows: usize| -> Result<()> {
             let columns = concatenate(&frames, &types)?;
             let keys: Vec<_> = of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?;
             let routed = pieces.iter_mut().zip(route(&keys, rows, ranges)?);
             for (piece, rows) in routed.filter(|(_, rows)| !rows.is_empty()) {
-                piece.push(Parcel::of(&Frame::new(take_all(&columns, &rows)?, vec![0; rows.len()]), true)?);
+                piece.push(ShuffleBlock::of(
+                    &Frame::new(take_all(&columns, &rows)?, vec![0; rows.len()]),
+                    true,
+                )?);
             }
             Ok(())
         };
@@ -97,8 +100,8 @@ impl Program {
 
     /// Indexes one range, given its piece of every partition in any order.
     pub fn index_range(&self, lookup: usize, pieces: &[Bytes], stop: Stop) -> Result<RangeIndex> {
-        let (recipe, of) = (self.recipe(), &self.recipe().lookups[lookup]);
-        let ranges = of.ranges(recipe.partitions);
+        let (worker_plan, of) = (self.worker_plan(), &self.worker_plan().lookups[lookup]);
+        let ranges = of.ranges(worker_plan.partitions);
         // Every owner must list a key's partners alike, since a shuffle above deals rows by their order.
         let pieces = &pieces.iter().cloned().sorted().collect_vec();
         if of.is_of_outliers {
@@ -108,9 +111,9 @@ impl Program {
             let synopsis = Synopsis { usual: heavy.usual, excess, counts, ..Synopsis::default() };
             return RangeIndex::new(Table::Hashed(index.into(), Vec::new()), &synopsis);
         }
-        let parcels = pieces.iter().map(|piece| decode::<Vec<Parcel>>(piece)).flatten_ok();
-        let open = |parcel: Result<Parcel>| stop().and_then(|()| parcel?.open());
-        let (mut columns, rows) = merge_pieces(recipe, &of.rows, parcels.map(open))?;
+        let blocks = pieces.iter().map(|piece| decode::<Vec<ShuffleBlock>>(piece)).flatten_ok();
+        let open = |block: Result<ShuffleBlock>| stop().and_then(|()| block?.open());
+        let (mut columns, rows) = merge_pieces(worker_plan, &of.rows, blocks.map(open))?;
         let width = columns.len();
         columns.extend(within_range(
             of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?,
@@ -129,8 +132,8 @@ impl Program {
         let scalars = (width..).zip(&keys).map(|(at, key)| Scalar::column(at, key.data_type().clone()));
         let index = Index::new(columns, rows, &scalars.collect_vec(), stop)?;
 
-        let weights = index.weights(&count_columns(recipe, &of.rows), |_| 1.0)?;
-        let heavy = HeavyKeys::by_rows(&weights, None, |ids| index.hashes(ids, &of.keys))?;
+        let weights = index.weights(&count_columns(worker_plan, &of.rows), |_| 1.0)?;
+        let heavy = HeavyKeys::by_rows(&weights, |ids| index.hashes(ids, &of.keys))?;
         let (unlisted, mut excess) = heavy.heaviest(MOST_HEAVY_KEYS / ranges as usize);
         excess.iter_mut().for_each(|(_, excess)| *excess -= unlisted);
         let synopsis = Synopsis {
@@ -141,7 +144,7 @@ impl Program {
             ..Synopsis::default()
         };
         RangeIndex::new(
-            Table::Hashed(index.project(&returned_columns(recipe, lookup)).into(), keys),
+            Table::Hashed(index.project(&returned_columns(worker_plan, lookup)).into(), keys),
             &synopsis,
         )
     }
@@ -164,7 +167,7 @@ impl Program {
         let remote = Remote::new(
             identity,
             formats.reduce(|a, b| a?.widened(&b?)).flatten(),
-            returned_columns(self.recipe(), lookup),
+            returned_columns(self.worker_plan(), lookup),
             synopses.len(),
             rows,
             synopses.iter().map(|it| it.most_rows_of_a_key).max().unwrap_or(0),
@@ -196,8 +199,8 @@ impl RangeIndex {
     pub fn answer(&self, probe: &Probe) -> Result<Partners> {
         let keys = probe.keys.open()?;
         let listed = |(counts, rows): (Vec<u32>, Frame)| -> Result<Found> {
-            let counts = Parcel::of(&Frame::new(Vec::new(), counts), true)?;
-            Ok(Found::Rows { counts, rows: Parcel::of(&rows, true)? })
+            let counts = ShuffleBlock::of(&Frame::new(Vec::new(), counts), true)?;
+            Ok(Found::Rows { counts, rows: ShuffleBlock::of(&rows, true)? })
         };
         let rows = match (&self.table, &probe.format) {
             (Table::Perfect(table), Some(format)) => Found::Records(table.export(&keys.columns[0], format)?),

@@ -8,12 +8,14 @@
 //! routing    which range a key lies in
 //! build      a partition's rows, split by range; and the index of one range
 //! probe      the join itself, as a task sees it
+//! recent     what small writes add to a list of outliers
 //! ```
 //!
 //! All of it is pure. Whoever has lost an index, or a piece of one, makes it again.
 
 mod build;
 mod probe;
+mod recent;
 mod routing;
 
 use ballpark_error::Result;
@@ -25,7 +27,7 @@ pub(crate) use self::probe::Remote;
 use crate::Program;
 use crate::lookup::Read;
 use crate::perfect::{Format, Plane};
-use crate::shuffle::{KeyFilter, Parcel};
+use crate::shuffle::{KeyFilter, ShuffleBlock};
 
 /// How a task reaches the owners. It is the one thing that a step ever waits for.
 pub trait Owners: Send + Sync {
@@ -37,7 +39,7 @@ pub trait Owners: Send + Sync {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Probe {
     pub range: u32,
-    keys: Parcel,
+    keys: ShuffleBlock,
     wants_filter: bool,
     /// If every range is a perfect hash table, a format that holds the records of all.
     format: Option<Format>,
@@ -56,17 +58,19 @@ enum Found {
     /// One for each key, in the probe's format.
     Records(Vec<Plane>),
     /// Key by key. `counts` has no columns, and in place of draws, how many rows each key has.
-    Rows { counts: Parcel, rows: Parcel },
+    Rows { counts: ShuffleBlock, rows: ShuffleBlock },
 }
 
 impl Program {
     /// Equal for two partitioned lookups, of any queries and on any workers, only if their indexes are the same.
-    /// That of one which is [not reusable](ballpark_plan::Recipe::is_reusable) holds only within its query.
+    /// That of one which is [not reusable](ballpark_plan::WorkerPlan::is_reusable) holds only within its query.
     pub fn identity_of(&self, lookup: usize, read: Read) -> Result<u128> {
-        let (recipe, mut hash) = (self.recipe(), Xxh3::new());
+        let (worker_plan, mut hash) = (self.worker_plan(), Xxh3::new());
         // Outliers depend on other lookups only by their heavy keys, which are part of their description.
-        let under =
-            recipe.lookups_under(lookup).into_iter().filter(|_| !recipe.lookups[lookup].is_of_outliers);
+        let under = worker_plan
+            .lookups_under(lookup)
+            .into_iter()
+            .filter(|_| !worker_plan.lookups[lookup].is_of_outliers);
         for at in under.chain([lookup]) {
             self.describe_lookup(at, read, &mut hash)?;
         }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arrow::array::{ArrayRef, UInt32Array};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Join, Recipe};
+use ballpark_plan::{Join, WorkerPlan};
 use itertools::{Itertools, izip};
 
 use super::routing::{route, within_range};
@@ -19,7 +19,7 @@ use crate::dictionary::{ABSENT, Keys, key_hashes};
 use crate::frame::{Frame, concatenate, pick, take_all};
 use crate::join::{Index, in_place};
 use crate::perfect::{Format, Words};
-use crate::shuffle::{KeyFilter, Parcel, fingerprint};
+use crate::shuffle::{KeyFilter, ShuffleBlock, fingerprint};
 use crate::steps::Sink;
 
 /// Where a key may have more rows than this, it is sent only once however many rows have it.
@@ -60,7 +60,7 @@ impl Remote {
     /// Joins many frames in one exchange. The ends of batches among them are passed on in their places.
     pub fn join(
         &self,
-        (recipe, join, lookup): (&Recipe, &Join, usize),
+        (worker_plan, join, lookup): (&WorkerPlan, &Join, usize),
         held: &[Frame],
         owners: &dyn Owners,
         sink: Sink,
@@ -86,11 +86,12 @@ impl Remote {
             return Ok(());
         }
         let (index, ids) = if self.most_rows_of_a_key <= FEW_ROWS {
-            self.fetch((recipe, lookup), keys, rows, owners)?
+            self.fetch((worker_plan, lookup), keys, rows, owners)?
         } else {
             let mut distinct = Keys::new(types);
             let (of_rows, _) = distinct.intern(&keys, rows)?;
-            let (index, ids) = self.fetch((recipe, lookup), distinct.columns()?, distinct.len(), owners)?;
+            let (index, ids) =
+                self.fetch((worker_plan, lookup), distinct.columns()?, distinct.len(), owners)?;
             (index, pick(&ids, &of_rows))
         };
         let mut ids = &ids[..];
@@ -103,7 +104,7 @@ impl Remote {
     /// The partners of some keys, and each key's id among those.
     fn fetch(
         &self,
-        (recipe, lookup): (&Recipe, usize),
+        (worker_plan, lookup): (&WorkerPlan, usize),
         keys: Vec<ArrayRef>,
         count: usize,
         owners: &dyn Owners,
@@ -125,7 +126,7 @@ impl Remote {
         }
         self.note(count, lengths.len());
 
-        let types = recipe.lookups[lookup].rows.types(recipe);
+        let types = worker_plan.lookups[lookup].rows.types(worker_plan);
         let returned = concatenate(&runs, &self.returned.iter().map(|&at| types[at].clone()).collect_vec())?;
         Ok((Index::of_runs(in_place(returned, &self.returned), &lengths), ids))
     }
@@ -143,7 +144,7 @@ impl Remote {
                 rows = passing(filter, &keys, &rows)?;
             }
             if !rows.is_empty() {
-                let keys = Parcel::of(&Frame::new(take_all(&keys, &rows)?, vec![0; rows.len()]), true)?;
+                let keys = ShuffleBlock::of(&Frame::new(take_all(&keys, &rows)?, vec![0; rows.len()]), true)?;
                 probes.push(Probe {
                     range,
                     keys,

@@ -16,15 +16,13 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::Recipe;
+use ballpark_plan::{Periods, WorkerPlan};
+use ballpark_storage::text_key;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::dictionary::{is_integer, key_integers};
 use crate::lineage::stored_column;
-
-/// With more values than this ahead of the rest, testing for them costs more than it saves.
-pub const MOST_VALUES: usize = 64;
 
 /// How many pairs of every partition have been read, or are to be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,13 +47,6 @@ impl Extent {
         self.ahead.values().copied().fold(self.pairs, u32::max)
     }
 
-    /// The least that reaches as far, in slices so many times as large.
-    pub fn coarser(&self, times: u32) -> Self {
-        let pairs = self.pairs.div_ceil(times);
-        let ahead = self.ahead.iter().map(|(&value, ahead)| (value, ahead.div_ceil(times)));
-        Self { pairs, ahead: ahead.filter(|&(_, ahead)| ahead > pairs).collect() }
-    }
-
     /// Whether no row of `goal` is left to read.
     pub fn reaches(&self, goal: &Self) -> bool {
         self.span(goal).is_empty()
@@ -70,7 +61,16 @@ impl Extent {
             .unwrap_or(0..0)
     }
 
-    fn values<'a>(&'a self, to: &'a Self) -> impl Iterator<Item = i64> + 'a {
+    /// Those pairs, cut wherever some value begins or ends. The same rows are [due](Self::due) throughout a part.
+    pub(super) fn parts(&self, to: &Self) -> impl Iterator<Item = Range<u32>> {
+        let (span, values) = (self.span(to), self.values(to).map(Some).chain([None]));
+        let cuts = values
+            .flat_map(|value| [self.of(value), to.of(value)])
+            .map(|cut| cut.clamp(span.start, span.end));
+        cuts.sorted_unstable().dedup().tuple_windows().map(|(start, end)| start..end)
+    }
+
+    pub(super) fn values<'a>(&'a self, to: &'a Self) -> impl Iterator<Item = i64> + 'a {
         self.ahead.keys().chain(to.ahead.keys().filter(|value| !self.ahead.contains_key(value))).copied()
     }
 
@@ -92,30 +92,57 @@ pub(crate) struct Due {
 }
 
 /// The group key that a query can be focused by.
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Debug, Hash)]
 pub struct Focus {
-    /// Among the recipe's groups.
+    /// Among the worker plan's groups.
     pub key: usize,
     /// In the driver's table.
     pub column: usize,
     pub is_text: bool,
+    /// Present if the key is not the column itself.
+    periods: Option<Periods>,
 }
 
 impl Focus {
     /// Of the keys that are stored integers, dates or strings of the driver, unchanged, the preferred one, or else the
-    /// one with the most values, whose busy ones have the fewest rows between them.
-    pub fn of(recipe: &Recipe) -> Option<Self> {
+    /// one with the most values, whose busy ones have the fewest rows between them. Failing those, a period of time.
+    pub fn of(worker_plan: &WorkerPlan) -> Option<Self> {
         let focus = |(key, scalar): (usize, &ballpark_sql::Scalar)| {
             let is_text = *scalar.data_type() == DataType::Utf8View;
-            let column = stored_column(recipe, &recipe.rows, scalar)?;
-            (is_text || is_integer(scalar.data_type())).then_some(Self { key, column, is_text })
+            let column = stored_column(worker_plan, &worker_plan.rows, scalar)?;
+            (is_text || is_integer(scalar.data_type())).then_some(Self {
+                key,
+                column,
+                is_text,
+                periods: None,
+            })
         };
-        recipe
+        let of_periods =
+            |it: &Periods| Self { key: it.key, column: it.column, is_text: false, periods: Some(it.clone()) };
+        worker_plan
             .groups
             .iter()
             .enumerate()
             .filter_map(focus)
-            .min_by_key(|it| Reverse((recipe.preferred_key == Some(it.key), recipe.key_values.get(it.key))))
+            .chain(worker_plan.periods.iter().map(of_periods))
+            .min_by_key(|it| {
+                Reverse((
+                    worker_plan.preferred_key == Some(it.key),
+                    it.periods.is_none(),
+                    worker_plan.key_values.get(it.key),
+                ))
+            })
+    }
+
+    pub(super) fn is_of_periods(&self) -> bool {
+        self.periods.is_some()
+    }
+
+    /// If its values are periods, the ascending ranges of the column that the wanted ones cover.
+    pub(super) fn ranges(&self, is_wanted: impl Fn(i64) -> bool) -> Option<Vec<(i64, i64)>> {
+        let wanted = self.periods.as_ref()?.values.iter().filter(|(value, _)| is_wanted(*value));
+        let joined = |a: (i64, i64), b: (i64, i64)| if a.1 + 1 == b.0 { Ok((a.0, b.1)) } else { Err((a, b)) };
+        Some(wanted.map(|&(_, stored)| stored).coalesce(joined).collect())
     }
 
     /// Each group's value.
@@ -125,10 +152,10 @@ impl Focus {
     }
 }
 
-/// A string goes by its hash. Two that share one are merely read for together.
+/// A string goes by its hash.
 pub(crate) fn numbers(values: &ArrayRef) -> Result<ScalarBuffer<i64>> {
     match values.as_string_view_opt() {
-        Some(strings) => Ok(strings.bytes_iter().map(|bytes| xxh3_64(bytes) as i64).collect()),
+        Some(strings) => Ok(strings.bytes_iter().map(text_key).collect()),
         None => key_integers(values),
     }
 }
@@ -152,6 +179,10 @@ mod tests {
                 path.push(next);
             }
             path.push(Extent::even(32));
+            for (from, to) in path.iter().tuple_windows() {
+                prop_assert!(from.parts(to).flatten().eq(from.span(to)));
+                prop_assert!(from.parts(to).all(|part| part.map(|pair| from.due(to, pair)).all_equal()));
+            }
             for (value, pair) in (-4..4).flat_map(|value| (0..32).map(move |pair| (value, pair))) {
                 let reads = |step: &&[Extent]| {
                     let Due { values, done } = step[0].due(&step[1], pair);

@@ -4,6 +4,8 @@
 //! load can list those rows, since it knows nothing of the join. But the keys are known, from the lookup's index and
 //! from its table's outlier indexes, and so the rows can be [searched for](super::sizes).
 
+use std::sync::Arc;
+
 use ballpark_error::Result;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
@@ -22,11 +24,17 @@ const WORTH_SEARCHING: f32 = 3.0;
 pub struct HeavyKeys {
     /// What a key weighs at most, but for its excess.
     pub usual: f32,
+    /// A key weighs what the first of them that has it says.
+    lists: Vec<Arc<List>>,
+    /// Equal only for equal sets.
+    pub digest: u128,
+}
+
+#[derive(Debug)]
+struct List {
     /// By the key's hash.
     excess: HashMap<u64, f32>,
     sieve: Sieve,
-    /// Equal only for equal sets.
-    pub digest: u128,
 }
 
 /// The keys of some of a table's rows of more than ordinary size, as they travel.
@@ -48,27 +56,24 @@ impl HeavyKeys {
         let each = excess
             .iter()
             .map(|(&hash, more)| u128::from(hash) << 64 | u128::from(mix(hash ^ u64::from(more.to_bits()))));
-        Self {
-            usual,
-            digest: each.fold(usual.to_bits().into(), u128::wrapping_add),
-            sieve: Sieve::of(excess.keys().map(|&hash| hash as i64), excess.len()),
-            excess,
-        }
+        let digest = each.fold(usual.to_bits().into(), u128::wrapping_add);
+        let sieve = Sieve::of(excess.keys().map(|&hash| hash as i64), excess.len());
+        let list = (!excess.is_empty()).then(|| List { excess, sieve }.into());
+        Self { usual, digest, lists: Vec::from_iter(list) }
     }
 
-    /// By the rows of each key. Unless they are all the keys there are, `others` says how many rows the rest may have.
-    /// `hashes` gives those of the keys at some indexes.
-    pub fn by_rows(
-        rows: &[f32],
-        others: Option<f32>,
-        hashes: impl FnOnce(&[u32]) -> Result<Vec<Option<u64>>>,
-    ) -> Result<Self> {
-        let most = rows.iter().copied().fold(others.unwrap_or(1.0), f32::max);
-        let usual = others.unwrap_or_else(|| {
-            let heavy = rows.len().div_ceil(KEYS_PER_HEAVY);
-            let nth = |n| *rows.to_vec().select_nth_unstable_by(n, f32::total_cmp).1;
-            rows.len().checked_sub(heavy + 1).map_or(most, nth).max(1.0)
-        });
+    /// With some keys that weigh more than it says. If there are none, it keeps its digest.
+    pub fn raised_by(&self, raised: &Self) -> Self {
+        let more = if raised.is_empty() { 0 } else { raised.digest.rotate_left(1) };
+        let lists = [&raised.lists[..], &self.lists[..]].concat();
+        Self { usual: self.usual, digest: self.digest.wrapping_add(more), lists }
+    }
+
+    /// By the rows of each key. `hashes` gives those of the keys at some indexes.
+    pub fn by_rows(rows: &[f32], hashes: impl FnOnce(&[u32]) -> Result<Vec<Option<u64>>>) -> Result<Self> {
+        let (most, heavy) = (rows.iter().copied().fold(1.0, f32::max), rows.len().div_ceil(KEYS_PER_HEAVY));
+        let nth = |n| *rows.to_vec().select_nth_unstable_by(n, f32::total_cmp).1;
+        let usual = rows.len().checked_sub(heavy + 1).map_or(most, nth).max(1.0);
         if most < WORTH_SEARCHING * usual {
             return Ok(Self::new(most, []));
         }
@@ -78,17 +83,22 @@ impl HeavyKeys {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.excess.is_empty()
+        self.lists.is_empty()
+    }
+
+    /// A key that has been raised comes twice.
+    fn each(&self) -> impl Iterator<Item = (u64, f32)> {
+        self.lists.iter().flat_map(|list| &list.excess).map(|(&hash, &excess)| (hash, excess))
     }
 
     /// What the heaviest key weighs.
     pub fn most(&self) -> f32 {
-        self.usual + self.excess.values().copied().fold(0.0, f32::max)
+        self.usual + self.each().map(|(_, excess)| excess).fold(0.0, f32::max)
     }
 
     /// The excesses of no more than `most` keys, after the greatest excess of any other.
     pub fn heaviest(&self, most: usize) -> (f32, Vec<(u64, f32)>) {
-        let mut listed: Vec<_> = self.excess.iter().map(|(&hash, &excess)| (hash, excess)).collect();
+        let mut listed: Vec<_> = self.each().collect();
         let unlisted = match listed.len() > most {
             true => listed.select_nth_unstable_by(most, |a, b| b.1.total_cmp(&a.1)).1.1,
             false => 0.0,
@@ -99,10 +109,11 @@ impl HeavyKeys {
 
     #[inline]
     pub fn excess_of(&self, hash: u64) -> Option<f32> {
-        self.sieve.may_hold(hash as i64).then(|| self.excess.get(&hash).copied()).flatten()
+        let sifted = self.lists.iter().filter(|list| list.sieve.may_hold(hash as i64));
+        sifted.filter_map(|list| list.excess.get(&hash).copied()).next()
     }
 
     pub fn bytes(&self) -> usize {
-        32 * self.excess.len()
+        self.lists.iter().map(|list| 32 * list.excess.len()).sum()
     }
 }

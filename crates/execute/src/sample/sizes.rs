@@ -12,17 +12,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
-use ballpark_error::Result;
+use ballpark_error::{Code, Error, Result};
 use ballpark_estimate::Class;
 use ballpark_finalize::Stop;
-use ballpark_plan::Probe;
+use ballpark_plan::{Probe, Quotient, Sizing};
 use ballpark_sql::{Scalar, widen};
 use ballpark_storage::{Rows, Segment, Span};
 use itertools::Itertools;
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::Xxh3Default;
 
+use super::quotients::QuotientIndex;
 use super::{HeavyKeys, OutlierKeys};
 use crate::dictionary::key_hashes;
 use crate::frame::FRAME_ROWS;
@@ -51,16 +52,18 @@ impl Remembered {
 
     pub fn clear(&self) {
         self.0.invalidate_all();
+        ballpark_storage::forget_busy_rows();
         self.tidy();
     }
 
     pub fn tidy(&self) {
         self.0.run_pending_tasks();
         ballpark_storage::tidy_dictionaries();
+        ballpark_storage::tidy_busy_rows();
     }
 
     /// `make` returns its bytes too. No task waits for another, whose thread may be one that gets little time.
-    pub(crate) fn get_or<T: Send + Sync + 'static>(
+    pub fn get_or<T: Send + Sync + 'static>(
         &self,
         subject: impl Hash,
         make: impl FnOnce() -> Result<(T, usize)>,
@@ -73,17 +76,33 @@ impl Remembered {
         Ok(made)
     }
 
-    pub(crate) fn get<T: Send + Sync + 'static>(&self, subject: impl Hash) -> Option<Arc<T>> {
+    /// For something that grows: all who ask at once get the same one, and put it back to have it weighed again.
+    pub fn get_or_share<T: Send + Sync + 'static>(
+        &self,
+        subject: impl Hash,
+        make: impl FnOnce() -> Result<T>,
+    ) -> Result<Arc<T>> {
+        let make = || make().map(|made| (0, Arc::new(made) as Arc<dyn Any + Send + Sync>));
+        let (_, shared) =
+            self.0.try_get_with(digest(subject), make).map_err(Arc::<Error>::unwrap_or_clone)?;
+        shared.downcast().map_err(|_| Error::bug("two things are remembered under one name"))
+    }
+
+    pub fn forget(&self, subject: impl Hash) {
+        self.0.invalidate(&digest(subject));
+    }
+
+    pub fn get<T: Send + Sync + 'static>(&self, subject: impl Hash) -> Option<Arc<T>> {
         self.0.get(&digest(subject)).and_then(|(_, known)| known.downcast().ok())
     }
 
-    pub(crate) fn put<T: Send + Sync + 'static>(&self, subject: impl Hash, value: Arc<T>, bytes: usize) {
+    pub fn put<T: Send + Sync + 'static>(&self, subject: impl Hash, value: Arc<T>, bytes: usize) {
         self.0.insert(digest(subject), (bytes, value));
     }
 }
 
 pub fn digest(subject: impl Hash) -> u128 {
-    let mut hash = Xxh3::new();
+    let mut hash = Xxh3Default::new();
     subject.hash(&mut hash);
     hash.digest128()
 }
@@ -95,15 +114,42 @@ pub struct Sizer<'a> {
 }
 
 impl Sizer<'_> {
-    /// Equal for two inputs, of any queries, only if they give a segment's rows the same sizes.
+    /// With its [version](Self::version), equal for two inputs of any queries only if they give a segment's rows the
+    /// same sizes.
     pub fn digest(self, input: usize) -> Result<u128> {
-        let sizing = &self.program.recipe().sizings[input];
+        let sizing = &self.program.worker_plan().sizings[input];
         let probe = |probe: &Probe| {
-            let lookup = &self.program.recipe().lookups[probe.lookup];
+            let lookup = &self.program.worker_plan().lookups[probe.lookup];
             self.subject(probe).map(|it| (it, lookup.rows.driver(), lookup.is_of_outliers))
         };
         let probes: Vec<_> = sizing.probes.iter().map(probe).try_collect()?;
-        Ok(digest((postcard::to_stdvec(&sizing.columns).ok(), probes)))
+        // A joined column has another number in each query, so only the version says which columns these are.
+        let steps = sizing.columns.iter().map(|(_, steps)| steps).collect_vec();
+        let quotients = sizing.quotients.iter().map(formula_of).collect_vec();
+        Ok(digest((postcard::to_stdvec(&steps).ok(), quotients, probes)))
+    }
+
+    /// Of the values that a segment's sizes follow from, in the order in which they are used. A deletion changes none.
+    pub fn version(self, input: usize, segment: &Segment) -> Result<u128> {
+        let Sizing { columns, quotients, probes, .. } = &self.program.worker_plan().sizings[input];
+        // Any change to a partner makes a new version of its columns, but few changes alter any row's size.
+        let of_column = |(column, steps): &(usize, Vec<(Span, f32)>)| {
+            let values = segment.column_version(*column);
+            if segment.derived(*column).is_none() {
+                return Ok(values);
+            }
+            let sizes = || {
+                let sizes = of_values(segment, *column, steps)?;
+                Ok((digest(sizes.into_iter().map(|(rows, size)| (rows, size.to_bits())).collect_vec()), 0))
+            };
+            self.program
+                .remembered
+                .get_or(("sizes", values, postcard::to_stdvec(steps).ok()), sizes)
+                .map(|it| *it)
+        };
+        let keys = probes.iter().flat_map(|probe| &probe.keys).flat_map(Scalar::columns);
+        let keys = keys.chain(quotients.iter().flat_map(|quotient| &quotient.columns));
+        Ok(digest((version_of(segment, keys), columns.iter().map(of_column).collect::<Result<Vec<_>>>()?)))
     }
 
     /// The sizes of some of a segment's rows. What usual keys may weigh is noted in `counts`.
@@ -115,24 +161,44 @@ impl Sizer<'_> {
         counts: &mut [Counts],
     ) -> Result<Sizes> {
         (self.stop)()?;
-        let (recipe, mut sizes) = (self.program.recipe(), Sizes::new());
-        for (column, steps) in &recipe.sizings[input].columns {
-            sizes = combined(&sizes, &of_values(segment, *column, steps)?, f32::max);
+        let (worker_plan, mut sizes) = (self.program.worker_plan(), Sizes::new());
+        for (column, steps) in &worker_plan.sizings[input].columns {
+            let more = of_values(segment, *column, steps)?;
+            if !more.is_empty() {
+                sizes = if sizes.is_empty() { more } else { combined(&sizes, &more, f32::max) };
+            }
         }
-        for probe in &recipe.sizings[input].probes {
+        for (at, quotient) in worker_plan.sizings[input].quotients.iter().enumerate() {
+            let subject = ("quotient", version_of(segment, quotient.columns.iter()), formula_of(quotient));
+            let index = self.program.remembered.get_or(subject, || {
+                let index =
+                    QuotientIndex::of(segment, quotient, &worker_plan.inputs[input].types, self.stop)?;
+                let bytes = size_of_val(&*index.outliers);
+                Ok((index, bytes))
+            })?;
+            let (mut more, mut noted) = (Sizes::new(), Counts::default());
+            let large = index.outliers.iter().filter(|(_, size)| *size > 1.0);
+            large.for_each(|&(row, size)| push(&mut more, row..row + 1, size));
+            sizes = combined(&sizes, &more, f32::max);
+            noted.spans[at] = index.ordinary;
+            counts[input] += noted;
+        }
+        for probe in &worker_plan.sizings[input].probes {
             let heavy = self.program.heavy_keys(probe.lookup)?;
             if heavy.is_empty() {
                 continue;
             }
             let search = || {
-                let found = self.search(input, segment, &probe.keys, heavy)?;
+                // No deletion changes what it is remembered under, so it must be of every stored row.
+                let found = self.search(input, &segment.unmasked(), &probe.keys, heavy)?;
                 let bytes = size_of_val(&*found.0);
                 Ok((found, bytes))
             };
+            let version = version_of(segment, probe.keys.iter().flat_map(Scalar::columns));
             let (found, unlisted) =
-                &*self.program.remembered.get_or((segment.info().id, self.subject(probe)?), search)?;
+                &*self.program.remembered.get_or((version, self.subject(probe)?), search)?;
             sizes = combined(&sizes, found, |a, b| a * b);
-            let lookup = &recipe.lookups[probe.lookup];
+            let lookup = &worker_plan.lookups[probe.lookup];
             counts[lookup.rows.driver()] += match lookup.is_of_outliers {
                 true => Counts { excess: *unlisted, ..Counts::default() },
                 false => Counts { key_rows: heavy.usual + unlisted, ..Counts::default() },
@@ -173,20 +239,18 @@ impl Sizer<'_> {
         keys: &[Scalar],
         heavy: &HeavyKeys,
     ) -> Result<(Sizes, f32)> {
-        let (end, mut found) = (segment.info().rows as u32, Sizes::new());
+        let (end, mut found) = (segment.info().stored_rows as u32, Sizes::new());
         let columns: Vec<usize> = keys.iter().flat_map(Scalar::columns).copied().collect();
+        let undealt = segment.undealt_for(&columns);
         for first in (0..end).step_by(FRAME_ROWS) {
             (self.stop)()?;
             let (mut rows, end) = (Rows::new(), end.min(first + FRAME_ROWS as u32));
-            rows.push(segment, first..end);
+            rows.push(undealt.unwrap_or(segment), first..end);
             let runs = rows.key_runs(&columns)?;
             let hashes = match self.hashes(input, &runs.firsts, keys, |at| at) {
                 Ok(hashes) => hashes,
                 // The query's filters may keep it from ever computing the key that failed.
-                Err(error)
-                    if error.kind == ballpark_error::Kind::User
-                        && error.code != ballpark_memory::OUT_OF_MEMORY =>
-                {
+                Err(error) if error.kind == ballpark_error::Kind::User && error.code != Code::OutOfMemory => {
                     return Ok((Sizes::new(), heavy.most() - heavy.usual));
                 }
                 Err(error) => return Err(error),
@@ -197,6 +261,13 @@ impl Sizer<'_> {
                         first + runs.starts[run]..runs.starts.get(run + 1).map_or(end, |next| first + next);
                     push(&mut found, rows, excess);
                 }
+            }
+        }
+        if undealt.is_some() {
+            let each =
+                found.drain(..).flat_map(|(rows, excess)| rows.map(move |row| (row, excess))).collect();
+            for (row, excess) in segment.in_own_order(each) {
+                push(&mut found, row..row + 1, excess);
             }
         }
         let most = (end as usize / ROWS_PER_LISTED).max(LEAST_LISTED);
@@ -218,7 +289,7 @@ impl Sizer<'_> {
         keys: &[Scalar],
         column: impl Fn(usize) -> usize,
     ) -> Result<Vec<Option<u64>>> {
-        let types = &self.program.recipe().inputs[input].types;
+        let types = &self.program.worker_plan().inputs[input].types;
         let key = |key: &Scalar| -> Result<ArrayRef> {
             let arguments = key.columns().iter().map(|&at| rows.read(column(at), &types[column(at)]));
             widen(&key.evaluate(arguments.try_collect()?, rows.len())?, key.data_type())
@@ -227,20 +298,35 @@ impl Sizer<'_> {
     }
 }
 
+/// A joined column has another number in each query, so the numbers are left out.
+fn formula_of(quotient: &Quotient) -> impl Hash {
+    (postcard::to_stdvec(&quotient.value).ok(), quotient.power)
+}
+
+fn version_of<'a>(segment: &Segment, columns: impl Iterator<Item = &'a usize>) -> u128 {
+    digest((segment.info().id, columns.map(|&column| segment.column_version(column)).collect_vec()))
+}
+
 /// By one column's values. If the segment's ordinary ones are not ordinary for its table, all its rows have their size.
 fn of_values(segment: &Segment, column: usize, steps: &[(Span, f32)]) -> Result<Sizes> {
-    let Some(bulk) = segment.info().columns[column].bulk else { return Ok(Sizes::new()) };
+    let Some(bulk) = segment.stats(column).bulk else { return Ok(Sizes::new()) };
     let size = |fits: &dyn Fn(Span) -> bool| {
         steps.iter().find(|(span, _)| fits(*span)).map_or(f32::INFINITY, |it| it.1)
     };
-    let mut sizes = [Sizes::new(), Sizes::new()];
-    push(&mut sizes[0], 0..segment.info().rows as u32, size(&|span| span.covers(bulk.ordinary)));
+    let (of_all, mut sizes) = (size(&|span| span.covers(bulk.ordinary)), Sizes::new());
     if size(&|span| span.covers(bulk.all)) > 1.0 {
         for (row, value) in segment.outliers(column)? {
-            push(&mut sizes[1], row..row + 1, size(&|span| span.holds(value)));
+            let size = steps.iter().find(|(span, _)| span.holds(value)).map_or(f32::INFINITY, |it| it.1);
+            if size > 1.0 {
+                push(&mut sizes, row..row + 1, size);
+            }
         }
     }
-    Ok(combined(&sizes[0], &sizes[1], f32::max))
+    Ok(if of_all > 1.0 {
+        combined(&[(0..segment.info().stored_rows as u32, of_all)], &sizes, f32::max)
+    } else {
+        sizes
+    })
 }
 
 /// Each row's two sizes, made into one.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastbloom::BloomFilter;
 use serde::{Deserialize, Serialize};
 
-/// Up to here a list is no larger than the smallest parcels, and passes next to nothing false.
+/// Up to here a list is no larger than the smallest blocks, and passes next to nothing false.
 const LISTED_KEYS: usize = 512;
 const BITS_PER_KEY: f64 = 9.6;
 const HASHES: u32 = 6;

@@ -1,34 +1,47 @@
-//! An owner's part: one range's parcels to totals.
+//! An owner's part: one range's blocks to totals.
 //!
 //! The right side is indexed a *portion* at a time, as much as the owner has memory for, and the left side is
-//! looked up in each, parcel by parcel. One bit for each left row says whether it has had a partner, and
+//! looked up in each, block by block. One bit for each left row says whether it has had a partner, and
 //! after the last portion that decides its place in a semi, anti or left join. A left row of the common range
 //! meets a part of its partners at every owner. So owners return those bits as *verdicts*, and the row is
 //! settled once more, by one owner that is given them all.
 
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
+use ballpark_estimate::Mark;
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{JoinKind, Polynomial, Side, Step};
 use ballpark_sql::Scalar;
+use ballpark_storage::mapped;
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 
-use super::marking::{Marking, weight_of_row};
-use super::parcel::portions;
-use super::{Parcel, Shuffle};
+use super::block::portions;
+use super::cells::Deal;
+use super::entries::Entries;
+use super::folded::FoldedSide;
+use super::marking::weight_of_row;
+use super::matches::Matches;
+use super::{Routing, Shuffle, ShuffleBlock};
+use crate::dictionary::ABSENT;
+use crate::fold::refold;
 use crate::frame::Frame;
 use crate::join::Index;
 use crate::lineage::count_columns;
 use crate::steps::{Feed, Sink};
 use crate::{Counts, Partial, Totals};
 
-/// One side's parcels.
+/// Left rows are summed by key before they are joined if they are so many times the keys. That is given up at so many
+/// entries for each key, which bounds its memory.
+const ROWS_TO_SUM: usize = 2;
+const MOST_ENTRIES_OF_A_KEY: usize = 2;
+
+/// One side's blocks.
 #[derive(Clone, Default)]
 pub struct Arrivals {
     /// These have met the other side's old ones in earlier rounds.
-    pub old: Vec<Parcel>,
-    pub new: Vec<Parcel>,
+    pub old: Vec<ShuffleBlock>,
+    pub new: Vec<ShuffleBlock>,
 }
 
 /// What an owner joins in one round.
@@ -39,19 +52,31 @@ pub struct Border {
     pub common_left: Arrivals,
     pub right: Arrivals,
     /// For each side whose rows are deferred, all its keys. They tell how much a key can weigh.
-    pub keys: [Vec<Parcel>; 2],
-    /// For each side, whether some of it is still unread. Only then does it have margins.
+    pub keys: [Vec<ShuffleBlock>; 2],
+    /// For each side, whether an estimate will rest on a sample of it. Only then does it have margins.
     pub sampled: [bool; 2],
-    /// The least chance that an ordinary left unit has had of being read.
-    pub left_fraction: f64,
+    /// For each side, the least chance that an ordinary unit has had of being read. It is zero for a side whose outliers
+    /// are known in another way, and so must not add to the weight of their keys.
+    pub fractions: [f64; 2],
 }
 
-/// A portion of the right side, ready for left rows to be looked up in.
+/// A portion of one side, ready for the other's rows to be looked up in.
 pub struct Partners {
-    /// For each pass, an index and how many of its rows, the first, are old.
-    indexes: Vec<(Index, u32)>,
+    index: Index,
+    /// Present if it is by the places of its keys' cells, should they have any.
+    deal: Option<Deal>,
+    /// Where the other side's old rows find the new ones.
+    new: NewRows,
     /// The most rows that it has of any key.
     key_rows: f32,
+}
+
+enum NewRows {
+    None,
+    /// In the same index.
+    From(u32),
+    /// Old and new rows have been summed together there.
+    Apart(Index),
 }
 
 /// For each new left row of the common range, whether it has a partner.
@@ -62,28 +87,33 @@ pub struct Verdicts(Vec<u64>);
 pub struct Encounter<'a> {
     shuffle: Shuffle<'a>,
     border: &'a Border,
+    /// Absent if hot keys bring it cells of other ranges.
+    deal: Option<Deal>,
     /// The most memory for one index or one fold.
     portion: usize,
     totals: Totals,
-    /// For each new left parcel, the common ones last.
+    /// For each new left block, the common ones last.
     matched: Vec<BooleanBuffer>,
     /// The most rows that a key can have in the portions so far.
     key_rows: f32,
 }
 
 impl<'a> Encounter<'a> {
-    pub fn new(shuffle: Shuffle<'a>, border: &'a Border, portion: usize) -> Result<Self> {
+    pub fn new(shuffle: Shuffle<'a>, border: &'a Border, routing: &Routing, portion: usize) -> Result<Self> {
         if shuffle.join.kind != JoinKind::Inner && border.sampled[Right] {
             return Err(Error::bug("only an inner join can do with a sample of its right side"));
         }
-        let mut totals = Totals::new(shuffle.program.recipe())?;
+        let mut totals = Totals::new(shuffle.program.worker_plan())?;
         totals.rest_on(&shuffle.program.basis())?;
         if border.sampled == [false; 2] {
             totals.keep_only_sums();
         }
-        let matched = border.new_left().map(|parcel| BooleanBuffer::new_unset(parcel.rows())).collect();
-        let mut encounter = Self { shuffle, border, portion, totals, matched, key_rows: 0.0 };
-        if border.sampled[Right] {
+        let matched = border.new_left().map(|block| BooleanBuffer::new_unset(block.rows())).collect();
+        let deal = (routing.hot_keys() == 0).then(|| Deal::new(routing.ranges()));
+        let mut encounter = Self { shuffle, border, deal, portion, totals, matched, key_rows: 0.0 };
+        if encounter.has_a_pass_for_each_side() {
+            encounter.add_right_margins()?;
+        } else if border.sampled[Right] {
             encounter.weigh_left_keys()?;
         }
         for side in [Left, Right] {
@@ -94,95 +124,129 @@ impl<'a> Encounter<'a> {
 
     /// Indexes the right side, one portion each time that it is asked.
     pub fn partners(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
-        match self.shuffle.refold(Right).filter(|_| !self.border.sampled[Right]) {
-            Some(shape) => Either::Left(self.folded_partners(shape)),
-            None => Either::Right(self.partners_by_parcels()),
+        let needs_no_slices = !self.border.sampled[Right] || self.has_a_pass_for_each_side();
+        match refold(self.shuffle.rows(Right)).filter(|_| needs_no_slices) {
+            Some(shape) => Either::Left(self.folded_partners(Right, &self.border.right, shape)),
+            None => Either::Right(self.partners_by_blocks()),
         }
     }
 
-    /// A whole side that is folded may shrink a hundredfold, so its portions are cut by what is left of it. It can
+    /// A side that is folded may shrink a hundredfold, so its portions are cut by what is left of it. A whole one can
     /// then be kept for the rounds to come, and each left row is looked up once.
-    fn folded_partners(
+    fn folded_partners<'b>(
         &self,
-        (keys, sums): (Vec<Scalar>, Vec<Polynomial>),
-    ) -> impl Iterator<Item = Result<Partners>> + use<'a> {
-        let &Self { shuffle, border: Border { right, .. }, portion, .. } = self;
-        let (mut old, mut new) = (&right.old[..], &right.new[..]);
-        let total = |of: fn(&Parcel) -> usize| old.iter().chain(new).map(of).sum::<usize>().max(1);
-        let most_keys = portion / total(Parcel::working_bytes).div_ceil(total(Parcel::rows));
+        side: Side,
+        arrivals: &'b Arrivals,
+        shape: (Vec<Scalar>, Vec<Polynomial>),
+    ) -> impl Iterator<Item = Result<Partners>> + use<'a, 'b> {
+        let &Self { shuffle, border, deal, portion, .. } = self;
+        let total = |of: fn(&ShuffleBlock) -> usize| {
+            arrivals.old.iter().chain(&arrivals.new).map(of).sum::<usize>().max(1)
+        };
+        let rows = total(ShuffleBlock::rows);
+        let most_entries = (portion / total(ShuffleBlock::working_bytes).div_ceil(rows)).max(1);
+        let [mut old, mut new] = [&arrivals.old, &arrivals.new].map(|it| shuffle.frames(side, it).peekable());
         std::iter::from_fn(move || {
-            let fold = |parcels: &mut &[Parcel], most_keys| {
-                shuffle.fold_some(parcels, Marking::Certain, (&keys, &sums), most_keys)
-            };
-            (old.len() + new.len() > 0).then(|| {
-                let mut frames = vec![fold(&mut old, most_keys)?];
-                let old_rows = frames[0].rows();
-                if old.is_empty() {
-                    frames.push(fold(&mut new, most_keys.saturating_sub(old_rows))?);
+            (old.peek().is_some() || new.peek().is_some()).then(|| {
+                let expected = rows.min(2 * most_entries);
+                let mut folded =
+                    FoldedSide::new(shuffle, (side, deal), shape.clone(), border.sampled[side], expected);
+                let (mut prefixes, has_new) = (Vec::new(), new.peek().is_some());
+                for frames in [&mut new, &mut old] {
+                    let mut has_added = false;
+                    while let Some(frame) = frames.next_if(|_| folded.entries() < most_entries) {
+                        folded.add(&frame?)?;
+                        has_added = true;
+                    }
+                    prefixes.extend(has_added.then(|| folded.prefix()));
                 }
-                frames.retain(|frame| frame.rows() > 0);
-                let index =
-                    Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys, shuffle.stop)?;
-                Partners::new(shuffle, vec![(index, old_rows as u32)])
+                let mut indexes = folded.into_indexes(prefixes)?;
+                let index = indexes.pop().ok_or_else(|| Error::bug("a portion has no rows"))?;
+                let alone = if has_new { NewRows::From(0) } else { NewRows::None };
+                let key_rows = heaviest_key(shuffle, side, &index, border)?;
+                Ok(Partners { index, deal, new: indexes.pop().map_or(alone, NewRows::Apart), key_rows })
             })
         })
     }
 
-    fn partners_by_parcels(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
-        let &Self { shuffle, border: Border { right, sampled, .. }, portion, .. } = self;
-        let (passes, all) = (self.passes(), [&right.old[..], &right.new].concat());
-        let lengths: Vec<_> = portions(&all, portion / passes.len()).map(<[Parcel]>::len).collect();
-        let (mut old, mut new) = (&right.old[..], &right.new[..]);
+    fn partners_by_blocks(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
+        let &Self { shuffle, border, portion, .. } = self;
+        let Border { right, sampled, .. } = border;
+        let all = [&right.old[..], &right.new].concat();
+        let lengths: Vec<_> = portions(&all, portion).map(<[ShuffleBlock]>::len).collect();
+        let mut end = 0;
         lengths.into_iter().map(move |length| {
-            let old = old.split_off(..length.min(old.len())).unwrap_or_default();
-            let new = new.split_off(..length - old.len()).unwrap_or_default();
-            let index = |margins: &[bool; 2]| {
-                let (mut frames, mut rows) = (Vec::new(), [0; 2]);
-                for (parcels, rows) in [old, new].into_iter().zip(&mut rows) {
-                    let marking = Marking::of(margins[Right], sampled[Right]);
-                    shuffle.open_all(Right, parcels, marking, portion, &mut |frame| {
-                        *rows += frame.rows() as u32;
-                        frames.push(frame);
-                        Ok(())
-                    })?;
-                }
-                Ok((
-                    Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys, shuffle.stop)?,
-                    rows[0],
-                ))
-            };
-            Partners::new(shuffle, passes.iter().map(index).collect::<Result<_>>()?)
+            let first = end;
+            end += length;
+            let mut rows = shuffle.open_together(Right, &all[first..end])?;
+            if !sampled[Right] {
+                rows.draws.fill(Mark::default().0);
+            }
+            let old_rows: usize = right.old.iter().take(end).skip(first).map(ShuffleBlock::rows).sum();
+            let index = Index::marked(rows, &shuffle.lookup.keys, shuffle.stop)?;
+            let key_rows = heaviest_key(shuffle, Right, &index, border)?;
+            Ok(Partners { index, deal: None, new: NewRows::From(old_rows as u32), key_rows })
         })
     }
 
     /// Joins the left side with one portion of the right.
     pub fn meet(&mut self, partners: &Partners) -> Result<()> {
-        let Self { shuffle, border, portion, .. } = *self;
-        let join = shuffle.join;
         self.key_rows += partners.key_rows;
         self.note(Right, self.key_rows);
-        let old_left: Vec<_> = border.old_left().cloned().collect();
-        let new_left: Vec<_> = border.new_left().cloned().collect();
-        for (margins, (index, old_rows)) in self.passes().into_iter().zip(&partners.indexes) {
-            let marking = if margins == [false, true] { Marking::Partner } else { Marking::Own };
-            let mut matched = std::mem::take(&mut self.matched);
-            let meet = |frame: &Frame, from_row: u32, sink: Sink| {
-                shuffle.program.waste.note_shuffled(frame.rows());
-                index.pair_up(join, frame, index.find(frame, &join.left_keys)?, from_row, sink)
-            };
-            self.add(margins, &mut |sink| {
-                shuffle.open_all(Left, &old_left, marking, portion, &mut |frame| {
-                    meet(&frame, *old_rows, sink).map(drop)
-                })?;
-                let mut matched = matched.iter_mut().filter(|_| join.kind != JoinKind::Inner);
-                shuffle.open_all(Left, &new_left, marking, portion, &mut |frame| {
-                    let here = meet(&frame, 0, sink)?;
-                    matched.next().into_iter().for_each(|so_far| *so_far = &*so_far | &here);
-                    Ok(())
-                })
-            })?;
-            self.matched = matched;
+        let margins = if self.has_a_pass_for_each_side() { [true, false] } else { self.border.sampled };
+        self.probe((Left, &self.border.all_left()), partners, margins)
+    }
+
+    /// The pass in which the left side is indexed. It finds the heaviest left key too.
+    fn add_right_margins(&mut self) -> Result<()> {
+        let shape =
+            refold(self.shuffle.rows(Left)).ok_or_else(|| Error::bug("the left side is not folded"))?;
+        let (border, left, mut heaviest) = (self.border, self.border.all_left(), 0.0);
+        for partners in self.folded_partners(Left, &left, shape) {
+            let partners = partners?;
+            heaviest += partners.key_rows;
+            self.probe((Right, &border.right), &partners, [false, true])?;
         }
+        self.note(Left, heaviest);
+        Ok(())
+    }
+
+    /// Joins one side's old rows with the new partners, and its new rows with all.
+    fn probe(
+        &mut self,
+        (side, rows): (Side, &Arrivals),
+        partners: &Partners,
+        margins: [bool; 2],
+    ) -> Result<()> {
+        let (shuffle, mut matched) = (self.shuffle, std::mem::take(&mut self.matched));
+        let meet = |(index, from_row): (&Index, u32), frame: Frame, sink: Sink| {
+            shuffle.program.waste.note_shuffled(frame.rows());
+            index.pair_up(shuffle.join, &frame, partners.find(shuffle, side, &frame)?, from_row, sink)
+        };
+        let all = (&partners.index, 0);
+        let new = match &partners.new {
+            NewRows::None => None,
+            NewRows::From(row) => Some((&partners.index, *row)),
+            NewRows::Apart(index) => Some((index, 0)),
+        };
+        self.add(margins, &mut |sink| {
+            if let Some(new) = new {
+                shuffle.frames(side, &rows.old).try_for_each(|frame| meet(new, frame?, sink).map(drop))?;
+            }
+            if shuffle.join.kind == JoinKind::Inner {
+                let mut frames = shuffle.frames(side, &rows.new);
+                let count: usize = rows.new.iter().map(ShuffleBlock::rows).sum();
+                if margins == [false; 2] && count >= ROWS_TO_SUM * partners.index.keys() {
+                    sum_and_join(shuffle, &mut frames, partners, sink)?;
+                }
+                return frames.try_for_each(|frame| meet(all, frame?, sink).map(drop));
+            }
+            for (block, so_far) in rows.new.iter().zip(&mut matched) {
+                *so_far = &*so_far | &meet(all, shuffle.open(block)?, sink)?;
+            }
+            Ok(())
+        })?;
+        self.matched = matched;
         Ok(())
     }
 
@@ -196,14 +260,14 @@ impl<'a> Encounter<'a> {
 
     /// Settles the left rows of the common range, by the verdicts of all the owners.
     pub fn settle(mut self, verdicts: &Verdicts) -> Result<Partial> {
-        let (parcels, mut rows) = (&self.border.common_left.new, 0..);
+        let (blocks, mut rows) = (&self.border.common_left.new, 0..);
         let matched =
-            |parcel: &Parcel| rows.by_ref().take(parcel.rows()).map(|row| verdicts.get(row)).collect();
-        self.add_lone_rows(parcels, parcels.iter().map(matched).collect())?;
+            |block: &ShuffleBlock| rows.by_ref().take(block.rows()).map(|row| verdicts.get(row)).collect();
+        self.add_lone_rows(blocks, blocks.iter().map(matched).collect())?;
         self.totals.into_partial()
     }
 
-    fn add_lone_rows(&mut self, parcels: &[Parcel], matched: Vec<BooleanBuffer>) -> Result<()> {
+    fn add_lone_rows(&mut self, blocks: &[ShuffleBlock], matched: Vec<BooleanBuffer>) -> Result<()> {
         let shuffle = self.shuffle;
         if shuffle.join.kind == JoinKind::Inner {
             return Ok(());
@@ -211,35 +275,28 @@ impl<'a> Encounter<'a> {
         let nobody =
             Index::marked(shuffle.joined_up(Right, Vec::new())?, &shuffle.lookup.keys, shuffle.stop)?;
         self.add(self.border.sampled, &mut |sink| {
-            let mut rows = parcels.iter().zip(&matched);
-            rows.try_for_each(|(parcel, matched)| {
-                nobody.lone_rows(shuffle.join, &shuffle.open(parcel)?, matched, sink)
+            let mut rows = blocks.iter().zip(&matched);
+            rows.try_for_each(|(block, matched)| {
+                nobody.lone_rows(shuffle.join, &shuffle.open(block)?, matched, sink)
             })
         })
     }
 
-    /// For each pass over the border, the sides whose margins it adds to. One pass nearly always does for both.
-    /// But where both sides are folded, each has a pass in which the other forgets its slices and folds further:
-    /// a key that was in a thousand slices on both sides then makes two thousand pairs, and not a million.
-    fn passes(&self) -> Vec<[bool; 2]> {
+    /// One pass nearly always adds to the margins of both sides. But where both are folded, each has a pass in which the
+    /// other forgets its slices and folds further: a key that was in a thousand slices on both sides then makes two
+    /// thousand pairs, and not a million.
+    fn has_a_pass_for_each_side(&self) -> bool {
         let is_folded = |side| matches!(self.shuffle.rows(side), Step::Fold { .. });
-        match self.border.sampled {
-            [true, true] if is_folded(Left) && is_folded(Right) => {
-                vec![[true, false], [false, true]]
-            }
-            sampled => vec![sampled],
-        }
+        self.border.sampled == [true; 2] && is_folded(Left) && is_folded(Right)
     }
 
-    /// Runs the rest of the recipe on some joined rows, and adds them up.
+    /// Runs the rest of the worker plan on some joined rows, and adds them up.
     fn add(&mut self, margins: [bool; 2], joined: Feed) -> Result<()> {
-        let (program, totals) = (self.shuffle.program, &mut self.totals);
-        let counts = self.shuffle.runner().meet(joined, &mut |frame| match margins {
-            [false, false] => totals.add_rows(program.recipe(), &frame),
-            _ => totals.add_matches(program.recipe(), &frame, margins),
-        })?;
+        let mut matches = Matches::new(self.shuffle.program.worker_plan(), &mut self.totals, margins);
+        let counts = self.shuffle.runner().meet(joined, &mut |frame| matches.add(frame))?;
+        matches.flush()?;
         if margins[Left] {
-            totals.count(&counts);
+            self.totals.count(&counts);
         }
         Ok(())
     }
@@ -248,11 +305,10 @@ impl<'a> Encounter<'a> {
     fn weigh_left_keys(&mut self) -> Result<()> {
         let Self { shuffle, border, portion, .. } = *self;
         let (left, mut heaviest) = (Vec::from_iter(border.old_left().chain(border.new_left()).cloned()), 0.0);
-        for parcels in portions(&left, portion) {
-            let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
+        for blocks in portions(&left, portion) {
             let index =
-                Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys, shuffle.stop)?;
-            heaviest += heaviest_key(shuffle, Left, &index, border.left_fraction)?;
+                Index::marked(shuffle.open_together(Left, blocks)?, &shuffle.join.left_keys, shuffle.stop)?;
+            heaviest += heaviest_key(shuffle, Left, &index, border)?;
         }
         self.note(Left, heaviest);
         Ok(())
@@ -269,12 +325,38 @@ impl<'a> Encounter<'a> {
     }
 }
 
-fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index, left_fraction: f64) -> Result<f32> {
-    let counts = count_columns(shuffle.program.recipe(), shuffle.rows(side));
-    Ok(index
-        .weights(&counts, |mark| weight_of_row(side, mark, left_fraction))?
-        .into_iter()
-        .fold(0.0, f32::max))
+/// Where no estimate needs to know their slices, the rows of a folded left side are summed by the ids of their keys, and each
+/// key then meets its partners once. It leaves the rest of the frames if their labels prove too many.
+fn sum_and_join(
+    shuffle: Shuffle,
+    frames: &mut dyn Iterator<Item = Result<Frame>>,
+    partners: &Partners,
+    sink: Sink,
+) -> Result<()> {
+    let (Some(shape), index) = (refold(shuffle.rows(Left)), &partners.index) else { return Ok(()) };
+    // The rows with no partner share one more id.
+    let (mut entries, unmatched) = (Entries::new(shuffle, Left, shape, false), index.keys() as u32);
+    while entries.keys().len() <= MOST_ENTRIES_OF_A_KEY * index.keys()
+        && let Some(frame) = frames.next().transpose()?
+    {
+        shuffle.program.waste.note_shuffled(frame.rows());
+        let ids = mapped(&partners.find(shuffle, Left, &frame)?, move |id| id.min(unmatched));
+        entries.add(&frame, &ids, index.keys() + 1)?;
+    }
+    let prefix = entries.prefix();
+    let rows = entries.rows(&prefix, Vec::from_iter(0..prefix.entries as u32))?;
+    let ids = mapped(entries.keys(), move |id| if id == unmatched { ABSENT } else { id });
+    index.pair_up(shuffle.join, &rows, ids, 0, sink).map(drop)
+}
+
+/// It is zero where nothing will be estimated.
+fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index, border: &Border) -> Result<f32> {
+    let &Border { sampled, fractions, .. } = border;
+    if sampled == [false; 2] {
+        return Ok(0.0);
+    }
+    let counts = count_columns(shuffle.program.worker_plan(), shuffle.rows(side));
+    Ok(index.weights(&counts, |mark| weight_of_row(side, mark, fractions))?.into_iter().fold(0.0, f32::max))
 }
 
 impl Border {
@@ -283,28 +365,38 @@ impl Border {
         let right: usize = [&self.right.old, &self.right.new, &self.keys[Left], &self.keys[Right]]
             .into_iter()
             .flatten()
-            .map(Parcel::working_bytes)
+            .map(ShuffleBlock::working_bytes)
             .sum();
-        let left: usize = self.old_left().chain(self.new_left()).map(Parcel::working_bytes).sum();
+        let left: usize = self.old_left().chain(self.new_left()).map(ShuffleBlock::working_bytes).sum();
         if self.sampled[Right] { left.max(2 * right) } else { right }
     }
 
-    fn old_left(&self) -> impl Iterator<Item = &Parcel> {
+    fn all_left(&self) -> Arrivals {
+        Arrivals { old: self.old_left().cloned().collect(), new: self.new_left().cloned().collect() }
+    }
+
+    fn old_left(&self) -> impl Iterator<Item = &ShuffleBlock> {
         self.left.old.iter().chain(&self.common_left.old)
     }
 
-    fn new_left(&self) -> impl Iterator<Item = &Parcel> {
+    fn new_left(&self) -> impl Iterator<Item = &ShuffleBlock> {
         self.left.new.iter().chain(&self.common_left.new)
     }
 }
 
 impl Partners {
-    fn new(shuffle: Shuffle, indexes: Vec<(Index, u32)>) -> Result<Self> {
-        Ok(Self { key_rows: heaviest_key(shuffle, Right, &indexes[0].0, 1.0)?, indexes })
+    /// The id of each row's key, which is the same in both its indexes.
+    fn find(&self, shuffle: Shuffle, side: Side, frame: &Frame) -> Result<Vec<u32>> {
+        self.index.find_keys(&shuffle.indexed_keys(side, frame, self.deal)?, frame.rows())
     }
 
     pub fn bytes(&self) -> usize {
-        self.indexes.iter().map(|(index, _)| index.bytes()).sum()
+        self.index.bytes() + if let NewRows::Apart(index) = &self.new { index.bytes() } else { 0 }
+    }
+
+    /// For later rounds, in which all its rows are old.
+    pub fn aged(self) -> Self {
+        Self { new: NewRows::None, ..self }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which owner each row of a shuffled join goes to.
 //!
-//! A row goes to the range of its key's hash, unless the key is hot. Then the side with more of its rows is
+//! A row goes to the range of its key's hash or [cell](super::cells), unless the key is hot. Then the side with more of its rows is
 //! *spread* over all ranges. The other side's go to one more range, the *common* one, which every owner adds to
 //! its own. So each pair still meets exactly once, and no owner is flooded. Which keys count as hot affects
 //! only the balance, never the answer.
@@ -9,8 +9,10 @@ use ballpark_plan::Side;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::cells::Deal;
+
 /// A range is meant to have no more right rows than this, so that its index is quick and fits in one portion.
-const RANGE_ROWS: u64 = 512 << 10;
+const RANGE_ROWS: u64 = 192 << 10;
 /// With more than this, too many keys would share a fingerprint.
 const MOST_RANGE_ROWS: u64 = 16 << 20;
 const MOST_RANGES: u64 = 1024;
@@ -108,19 +110,24 @@ impl Routing {
     pub(super) fn route(
         &self,
         side: Side,
-        hashes: &[Option<u64>],
+        (hashes, are_of_cells): (&[Option<u64>], bool),
         keeps_unmatched: bool,
         turn: &mut u32,
     ) -> Vec<Vec<u32>> {
         let usual = hashes.len() / self.ranges as usize * 9 / 8;
         let mut ranges: Vec<_> = (0..=self.ranges).map(|_| Vec::with_capacity(usual)).collect();
+        let deal = Deal::new(self.ranges);
+        let range_of = |hash: u64| match are_of_cells {
+            true => deal.range(hash),
+            false => (((hash >> 32) * u64::from(self.ranges)) >> 32) as u32,
+        };
         let mut anywhere = || {
             *turn = (*turn + 1) % self.ranges;
             *turn
         };
         for (row, hash) in (0..).zip(hashes) {
             let range = match hash.map(|hash| (hash, self.spread_side(hash))) {
-                Some((hash, None)) => (((hash >> 32) * u64::from(self.ranges)) >> 32) as u32,
+                Some((hash, None)) => range_of(hash),
                 Some((_, Some(spread))) if spread != side => self.ranges,
                 None if !keeps_unmatched => continue,
                 _ => anywhere(),
@@ -132,6 +139,9 @@ impl Routing {
 
     /// The rows that are dealt in turn, or that owners know by their place in the common range.
     pub(super) fn by_order(&self, hashes: &[Option<u64>], keeps_unmatched: bool) -> Vec<u32> {
+        if self.hot.is_empty() && !keeps_unmatched {
+            return Vec::new();
+        }
         let is_so =
             |hash: &Option<u64>| hash.map_or(keeps_unmatched, |hash| self.spread_side(hash).is_some());
         (0..).zip(hashes).filter(|(_, hash)| is_so(hash)).map(|(row, _)| row).collect()
@@ -157,8 +167,8 @@ mod tests {
             survey
         });
         let routing = Routing::new(8, &surveys);
-        let lefts = routing.route(Side::Left, &left, false, &mut 0);
-        let rights = routing.route(Side::Right, &right, false, &mut 0);
+        let lefts = routing.route(Side::Left, (&left, false), false, &mut 0);
+        let rights = routing.route(Side::Right, (&right, false), false, &mut 0);
         assert!(rights.iter().all(|range| range.len() < 20_000 / 8 * 3 / 2));
 
         let with_common = |ranges: &[Vec<u32>], at: usize| [&ranges[at][..], &ranges[8]].concat();

@@ -1,7 +1,7 @@
-//! Filters from parcels, and parcels through filters.
+//! Filters from blocks, and blocks through filters.
 //!
 //! A filter of the whole right side rules a left row out for good. A filter of a sample only *defers* a row: it
-//! stays in its parcel, and is sifted again in the next round.
+//! stays in its block, and is sifted again in the next round.
 //!
 //! An owner that defers rows still needs two things of all of them: their keys, to make a filter of, and the most that any
 //! key weighs, since an interval must allow for keys that the other side's sample has not met. So it is sent *keys
@@ -16,41 +16,55 @@ use itertools::Itertools;
 
 use super::key_filter::fingerprint;
 use super::marking::weight_of_row;
-use super::{KeyFilter, Parcel, Shuffle};
+use super::{KeyFilter, Shuffle, ShuffleBlock};
 use crate::frame::Frame;
 use crate::lineage::count_columns;
 use crate::numbers::Numbers;
 
 impl Shuffle<'_> {
-    /// For each parcel, the rows that may have a partner.
-    pub fn sift(self, side: Side, parcels: &[Parcel], filter: &KeyFilter) -> Result<Vec<Parcel>> {
-        let sift = |parcel| {
-            let frame = self.open(parcel)?;
+    /// For each block, the rows that may have a partner.
+    pub fn sift(self, side: Side, blocks: &[ShuffleBlock], filter: &KeyFilter) -> Result<Vec<ShuffleBlock>> {
+        let sift = |block| {
+            let frame = self.open(block)?;
             let passing = self.fingerprints(side, &frame)?.map(|key| filter.may_hold(key)).collect();
-            Parcel::of(&frame.filter(&passing)?, true)
+            ShuffleBlock::of(&frame.filter(&passing)?, true)
         };
-        parcels.iter().map(sift).collect()
+        blocks.iter().map(sift).collect()
     }
 
-    /// The filter of the keys in some parcels of rows, and in some of keys alone.
-    pub fn filter_of(self, side: Side, rows: &[Parcel], keys_alone: &[Parcel]) -> Result<KeyFilter> {
+    /// The filter of the keys in some blocks of rows, and in some of keys alone.
+    pub fn filter_of(
+        self,
+        side: Side,
+        rows: &[ShuffleBlock],
+        keys_alone: &[ShuffleBlock],
+    ) -> Result<KeyFilter> {
         self.keys_in(side, rows, keys_alone).map(KeyFilter::of)
     }
 
-    /// The filter of the keys that both sides have. Each brings some parcels of rows, and some of keys alone.
-    pub fn filter_of_matches(self, rows: &[Vec<Parcel>; 2], keys: &[Vec<Parcel>; 2]) -> Result<KeyFilter> {
+    /// The filter of the keys that both sides have. Each brings some blocks of rows, and some of keys alone.
+    pub fn filter_of_matches(
+        self,
+        rows: &[Vec<ShuffleBlock>; 2],
+        keys: &[Vec<ShuffleBlock>; 2],
+    ) -> Result<KeyFilter> {
         let sorted = |side| self.keys_in(side, &rows[side], &keys[side]).map(|it| it.into_iter().sorted());
         let both = sorted(Side::Left)?.dedup().merge_join_by(sorted(Side::Right)?.dedup(), u32::cmp);
         Ok(KeyFilter::of(both.filter_map(|key| Some(key.both()?.0)).collect()))
     }
 
-    /// Most keys weigh 1, and have a parcel to themselves in which that takes no bits.
-    pub fn keys_alone(self, side: Side, parcels: &[Parcel], left_fraction: f64) -> Result<Vec<Parcel>> {
-        let (counts, mut keys) = (count_columns(self.program.recipe(), self.rows(side)), Vec::new());
-        for parcel in parcels {
-            let frame = self.open(parcel)?;
+    /// Most keys weigh 1, and have a block to themselves in which that takes no bits.
+    pub fn keys_alone(
+        self,
+        side: Side,
+        blocks: &[ShuffleBlock],
+        fractions: [f64; 2],
+    ) -> Result<Vec<ShuffleBlock>> {
+        let (counts, mut keys) = (count_columns(self.program.worker_plan(), self.rows(side)), Vec::new());
+        for block in blocks {
+            let frame = self.open(block)?;
             let mut weights =
-                frame.draws.iter().map(|&mark| weight_of_row(side, mark, left_fraction)).collect_vec();
+                frame.draws.iter().map(|&mark| weight_of_row(side, mark, fractions)).collect_vec();
             for &at in &counts {
                 let counts = Numbers::of(&frame.columns[at])?;
                 weights.iter_mut().zip(&*counts.floats()).for_each(|(weight, count)| *weight *= count);
@@ -58,32 +72,32 @@ impl Shuffle<'_> {
             keys.extend(self.fingerprints(side, &frame)?.zip(weights));
         }
         let (light, heavy): (Vec<_>, _) = summed(keys).partition(|&(_, weight)| weight == 1.0);
-        let parcel = |keys: Vec<(u32, f64)>| {
+        let block = |keys: Vec<(u32, f64)>| {
             let mut last = 0;
             let gaps = keys.iter().map(|&(key, _)| key - std::mem::replace(&mut last, key)).collect();
             let weights = Int64Array::from_iter_values(keys.iter().map(|&(_, weight)| weight as i64));
-            Parcel::of(&Frame::new(vec![Arc::new(weights)], gaps), true)
+            ShuffleBlock::of(&Frame::new(vec![Arc::new(weights)], gaps), true)
         };
-        [light, heavy].into_iter().filter(|keys| !keys.is_empty()).map(parcel).collect()
+        [light, heavy].into_iter().filter(|keys| !keys.is_empty()).map(block).collect()
     }
 
-    pub(super) fn heaviest_of(self, keys_alone: &[Parcel]) -> Result<f32> {
+    pub(super) fn heaviest_of(self, keys_alone: &[ShuffleBlock]) -> Result<f32> {
         Ok(summed(self.open_keys(keys_alone)?).map(|(_, weight)| weight as f32).fold(0.0, f32::max))
     }
 
-    fn keys_in(self, side: Side, rows: &[Parcel], keys_alone: &[Parcel]) -> Result<Vec<u32>> {
+    fn keys_in(self, side: Side, rows: &[ShuffleBlock], keys_alone: &[ShuffleBlock]) -> Result<Vec<u32>> {
         let mut keys = self.open_keys(keys_alone)?.into_iter().map(|(key, _)| key).collect_vec();
-        for parcel in rows {
-            keys.extend(self.fingerprints(side, &self.open(parcel)?)?);
+        for block in rows {
+            keys.extend(self.fingerprints(side, &self.open(block)?)?);
         }
         Ok(keys)
     }
 
     /// Each with its weight.
-    fn open_keys(self, keys_alone: &[Parcel]) -> Result<Vec<(u32, f64)>> {
+    fn open_keys(self, keys_alone: &[ShuffleBlock]) -> Result<Vec<(u32, f64)>> {
         let mut keys = Vec::new();
-        for parcel in keys_alone {
-            let (Frame { columns, draws: gaps, .. }, mut key) = (self.open(parcel)?, 0_u32);
+        for block in keys_alone {
+            let (Frame { columns, draws: gaps, .. }, mut key) = (self.open(block)?, 0_u32);
             let weights = Numbers::of(columns.first().ok_or_else(|| Error::bug("keys have no weights"))?)?;
             keys.extend(gaps.into_iter().zip(&*weights.floats()).map(|(gap, &weight)| {
                 key = key.wrapping_add(gap);

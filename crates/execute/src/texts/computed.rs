@@ -11,9 +11,9 @@ use arrow::compute::take;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_sql::{Scalar, widen};
-use ballpark_storage::mapped;
+use ballpark_storage::gather;
 
-use crate::dictionary::{Dictionary, Keys};
+use crate::dictionary::{Dictionary, Grid, Keys};
 use crate::frame::Frame;
 
 /// With more than this, remembering costs more than it saves.
@@ -23,6 +23,7 @@ const MOST_BYTES: usize = 16 << 20;
 
 pub struct ComputedText {
     arguments: Dictionary,
+    grid: Grid,
     /// For each argument, the code of its text.
     codes: Vec<u32>,
     distinct: Keys,
@@ -36,6 +37,7 @@ impl ComputedText {
             scalar.columns().len() == 1 && scalar.as_column().is_none() && scalar.data_type().is_string();
         is_one.then(|| Self {
             arguments: Dictionary::new(1, 0),
+            grid: Grid::new(vec![MOST_TEXTS as u64]),
             codes: Vec::new(),
             distinct: Keys::new(vec![scalar.data_type().clone()]),
             texts: new_empty_array(scalar.data_type()),
@@ -53,18 +55,21 @@ impl ComputedText {
             return Ok(None);
         }
         ballpark_memory::afford(ballpark_memory::shown_bytes(argument))?;
-        let mut firsts = Vec::new();
-        let ids =
-            self.arguments.intern_noting(slice::from_ref(argument), frame.rows(), |row| firsts.push(row))?;
-        if let new @ 1.. = firsts.len() {
-            let texts = scalar.evaluate(vec![take(argument, &UInt32Array::from(firsts), None)?], new)?;
-            ballpark_memory::afford(ballpark_memory::shown_bytes(&texts))?;
-            self.codes.extend(self.distinct.intern(&[widen(&texts, scalar.data_type())?], new)?.0);
-            if self.distinct.len() > self.texts.len() {
-                self.texts = self.distinct.columns()?.remove(0);
+        let Self { arguments, codes, distinct, texts, grid } = self;
+        let codes = grid.look_up(slice::from_ref(argument), frame.rows(), &mut |values, rows| {
+            let mut firsts = Vec::new();
+            let mut ids = arguments.intern_noting(values, rows, |row| firsts.push(row))?;
+            if let new @ 1.. = firsts.len() {
+                let made = scalar.evaluate(vec![take(&values[0], &UInt32Array::from(firsts), None)?], new)?;
+                ballpark_memory::afford(ballpark_memory::shown_bytes(&made))?;
+                codes.extend(distinct.intern(&[widen(&made, scalar.data_type())?], new)?.0);
+                if distinct.len() > texts.len() {
+                    *texts = distinct.columns()?.remove(0);
+                }
             }
-        }
-        let codes = mapped(&ids, |id| self.codes[id as usize]);
+            gather(codes, &mut ids);
+            Ok(ids)
+        })?;
         // SAFETY: each code is an id of `distinct`, all of whose keys are in `texts`.
         Ok(Some(Arc::new(unsafe {
             DictionaryArray::new_unchecked(UInt32Array::from(codes), self.texts.clone())

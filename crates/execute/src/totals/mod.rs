@@ -1,24 +1,31 @@
 //! Each group's sums and moments over the slices read so far.
 
 mod answer;
+mod collected;
+mod dense;
+mod deviations;
+mod distinct;
 mod measures;
 
 use std::ops::AddAssign;
 
 use arrow::array::{ArrayRef, AsArray};
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Histograms, Margins, Moments};
+use ballpark_estimate::{Ends, Histograms, Margins, Moments};
 use ballpark_finalize::{GROUPS_IN_A_STEP, Groups, Stop};
-use ballpark_plan::Recipe;
+use ballpark_plan::{Quotient, WorkerPlan};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::answer::{Blame, Contender, Rectangle};
+use self::dense::DenseSums;
 use self::measures::Measures;
 pub(crate) use self::measures::{Values, sums_of};
 use crate::Basis;
-use crate::dictionary::Keys;
-use crate::frame::{Frame, pack, unpack};
+use crate::dictionary::{Grid, Keys};
+use crate::frame::{Frame, concatenate, pack, unpack};
+use crate::fused::Summed;
+use crate::numbers::Numbers;
 use crate::texts::ComputedText;
 
 /// Rows of one input.
@@ -29,12 +36,18 @@ pub struct Counts {
     /// Given to the filters. Partners are read only where the driver has rows, and for a hot key, often.
     pub read: u64,
     pub passed: u64,
+    /// Of those that were read, so many were found in a segment's order by value.
+    pub by_value: u64,
+    /// Of those that passed, so many were summed a page at a time, by the fused loop.
+    pub fused: u64,
     /// If it is sampled, the most rows in a unit of size 1.
     pub unit_rows: f32,
     /// If it is joined to, the most rows of a key that leaves the size of its partners at 1.
     pub key_rows: f32,
     /// And how much more than their number those rows' sizes can add up to.
     pub excess: f32,
+    /// For each of the quotients that size it, where the ordinary values lie.
+    pub spans: [Option<Ends>; Quotient::MOST],
 }
 
 impl Counts {
@@ -45,7 +58,7 @@ impl Counts {
         f64::from(rows + self.excess * if repeats { rows } else { 1.0 })
     }
 
-    pub(crate) fn add_all(ours: &mut [Self], theirs: &[Self]) {
+    pub fn add_all(ours: &mut [Self], theirs: &[Self]) {
         ours.iter_mut().zip(theirs).for_each(|(ours, &theirs)| *ours += theirs);
     }
 }
@@ -55,9 +68,14 @@ impl AddAssign for Counts {
         self.covered += other.covered;
         self.read += other.read;
         self.passed += other.passed;
+        self.by_value += other.by_value;
+        self.fused += other.fused;
         self.unit_rows = self.unit_rows.max(other.unit_rows);
         self.key_rows = self.key_rows.max(other.key_rows);
         self.excess = self.excess.max(other.excess);
+        for (ours, theirs) in self.spans.iter_mut().zip(other.spans) {
+            *ours = ours.iter().copied().chain(theirs).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        }
     }
 }
 
@@ -76,11 +94,14 @@ pub struct Partial {
 
 pub struct Totals {
     keys: Keys,
+    grid: Grid,
+    /// Takes most rows of a task that needs only sums. Nothing but [`Self::into_partial`] reads it.
+    dense: Option<Box<DenseSums>>,
     /// For each key.
     computed: Vec<Option<ComputedText>>,
     pub(crate) measures: Measures,
     spread: Spread,
-    /// Beside the moments of one side, if the recipe asks. Two sides have their margins anyway.
+    /// Beside the moments of one side, if the worker plan asks. Two sides have their margins anyway.
     pub(crate) replicates: Option<Box<Margins>>,
     pub(crate) distributions: Vec<Histograms>,
     counts: Vec<Counts>,
@@ -97,19 +118,21 @@ enum Spread {
 }
 
 impl Totals {
-    pub fn new(recipe: &Recipe) -> Result<Self> {
+    pub fn new(worker_plan: &WorkerPlan) -> Result<Self> {
         Ok(Self {
-            keys: Keys::new(recipe.groups.iter().map(|key| key.data_type().clone()).collect()),
-            computed: recipe.groups.iter().map(ComputedText::new).collect(),
-            measures: Measures::new(recipe)?,
-            spread: match recipe.shuffled() {
-                None => Spread::OneSide(Moments::new(recipe.measures.len())),
-                Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
+            keys: Keys::new(worker_plan.groups.iter().map(|key| key.data_type().clone()).collect()),
+            grid: Grid::new(worker_plan.key_values.clone()),
+            dense: DenseSums::of(worker_plan).map(Box::new),
+            computed: worker_plan.groups.iter().map(ComputedText::new).collect(),
+            measures: Measures::new(worker_plan)?,
+            spread: match worker_plan.shuffled() {
+                None => Spread::OneSide(Moments::new(worker_plan.measures.len())),
+                Some(_) => Spread::TwoSides(Margins::new(worker_plan.measures.len())),
             },
-            replicates: (recipe.keeps_replicates && recipe.shuffled().is_none())
-                .then(|| Margins::new(recipe.measures.len()).into()),
-            distributions: vec![Histograms::default(); recipe.distributions.len()],
-            counts: vec![Counts::default(); recipe.inputs.len()],
+            replicates: (worker_plan.keeps_replicates && worker_plan.shuffled().is_none())
+                .then(|| Margins::new(worker_plan.measures.len()).into()),
+            distributions: vec![Histograms::default(); worker_plan.distributions.len()],
+            counts: vec![Counts::default(); worker_plan.inputs.len()],
             basis: Basis::default(),
         })
     }
@@ -171,9 +194,9 @@ impl Totals {
         })
     }
 
-    pub fn into_partial(self) -> Result<Partial> {
+    pub fn into_partial(mut self) -> Result<Partial> {
         Ok(Partial {
-            columns: self.packed()?,
+            columns: self.dense.take().map_or_else(|| self.packed(), |dense| self.packed_with(*dense))?,
             counts: self.counts,
             basis: self.basis,
             spread: self.spread,
@@ -188,13 +211,31 @@ impl Totals {
         pack(&columns, self.groups())
     }
 
+    fn packed_with(&self, mut dense: DenseSums) -> Result<Bytes> {
+        dense.empty_cells()?;
+        if dense.keys.is_empty() {
+            return self.packed();
+        }
+        if self.groups() > 0 {
+            dense.keys.push(self.keys.columns()?);
+            dense.sums.append(&self.measures.sums, &Vec::from_iter(0..self.groups() as u32))?;
+        }
+        let mut columns = concatenate(&dense.keys, &dense.types)?;
+        columns.extend((0..self.measures.count()).map(|at| dense.sums.numbers(at).into_narrowest_array()));
+        pack(&columns, dense.sums.groups())
+    }
+
     pub fn groups(&self) -> usize {
         self.keys.len()
     }
 
     pub fn bytes(&self) -> usize {
         let distributions: usize = self.distributions.iter().map(Histograms::bytes).sum();
-        self.keys.bytes() + distributions + self.bytes_of_a_group() * self.groups()
+        self.keys.bytes()
+            + self.grid.bytes()
+            + self.measures.bytes_of_states()
+            + distributions
+            + self.bytes_of_a_group() * self.groups()
     }
 
     /// Its key and its histograms aside.
@@ -218,26 +259,50 @@ impl Totals {
     }
 
     /// Adds joined rows with no regard for their slices.
-    pub(crate) fn add_rows(&mut self, recipe: &Recipe, frame: &Frame) -> Result<()> {
-        let (ids, values) = self.measure(recipe, frame)?;
-        self.measures.add(&values, &ids)
+    pub(crate) fn add_rows(&mut self, worker_plan: &WorkerPlan, frame: &Frame) -> Result<()> {
+        let (keys, values) = (self.keys_of(worker_plan, frame)?, Values::of(worker_plan, frame)?);
+        self.add_values(&keys, &values, frame.rows())
     }
 
-    /// Adds the matches of a shuffled join to the margins of some sides. They are summed with the left's.
-    pub(crate) fn add_matches(&mut self, recipe: &Recipe, frame: &Frame, sides: [bool; 2]) -> Result<()> {
-        let (ids, values) = self.measure(recipe, frame)?;
+    pub(crate) fn add_summed(&mut self, Summed { keys, sums, labels, .. }: Summed) -> Result<()> {
+        self.add_values(&keys, &Values::of_sums(sums), labels.len())
+    }
+
+    fn add_values(&mut self, keys: &[ArrayRef], values: &Values, rows: usize) -> Result<()> {
+        if let Some(dense) = &mut self.dense
+            && dense.add(keys, &values.sums)?
+        {
+            return Ok(());
+        }
+        let ids = self.look_up(keys, rows)?;
+        self.measures.add(values, &ids)
+    }
+
+    /// Adds some sums of a shuffled join's matches, each with its group and its mark, to the margins of some sides.
+    pub(crate) fn add_margins(
+        &mut self,
+        sides: [bool; 2],
+        (groups, marks): (&[u32], &[u32]),
+        sums: &[Numbers],
+    ) -> Result<()> {
         let Spread::TwoSides(margins) = &mut self.spread else {
             return Err(Error::bug("one side is sampled"));
         };
-        let floats = self.measures.floats(ids.len(), |at| values.sums[at].clone());
-        (0..2).filter(|&side| sides[side]).for_each(|side| margins.add(side, &ids, &frame.draws, &floats));
-        if sides[0] { self.measures.add(&values, &ids) } else { Ok(()) }
+        let floats = self.measures.floats(groups.len(), |at| sums[at].clone());
+        (0..2).filter(|&side| sides[side]).for_each(|side| margins.add(side, groups, marks, &floats));
+        Ok(())
     }
 
     /// Each row's group, and what it adds to each measure.
-    pub(crate) fn measure(&mut self, recipe: &Recipe, frame: &Frame) -> Result<(Vec<u32>, Values)> {
+    pub(crate) fn measure(&mut self, worker_plan: &WorkerPlan, frame: &Frame) -> Result<(Vec<u32>, Values)> {
+        let keys = self.keys_of(worker_plan, frame)?;
+        Ok((self.look_up(&keys, frame.rows())?, Values::of(worker_plan, frame)?))
+    }
+
+    /// Texts come as codes wherever they can.
+    fn keys_of(&mut self, worker_plan: &WorkerPlan, frame: &Frame) -> Result<Vec<ArrayRef>> {
         let mut keys = Vec::new();
-        for (key, computed) in recipe.groups.iter().zip(&mut self.computed) {
+        for (key, computed) in worker_plan.groups.iter().zip(&mut self.computed) {
             let coded = match computed {
                 Some(computed) => computed.evaluate(key, frame)?,
                 None => key
@@ -247,18 +312,33 @@ impl Totals {
             };
             keys.push(coded.map_or_else(|| frame.key(key), Ok)?);
         }
-        Ok((self.intern(&keys, frame.rows())?, Values::of(recipe, frame)?))
+        Ok(keys)
+    }
+
+    /// As [`Self::intern`], for rows that mostly repeat their keys.
+    pub(crate) fn look_up(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+        let before = self.groups();
+        let ids = self.grid.intern(&mut self.keys, keys, rows)?;
+        self.grow(before).map(|()| ids)
     }
 
     /// The groups so far, with their measures in their declared types.
-    pub(crate) fn read(&self, recipe: &Recipe) -> Result<Groups> {
-        Ok(Groups { keys: self.keys.columns()?, measures: self.measures.declared(recipe)? })
+    pub(crate) fn read(&self, worker_plan: &WorkerPlan, has_all_rows: bool) -> Result<Groups> {
+        Ok(Groups {
+            keys: self.keys.columns()?,
+            measures: self.measures.declared(worker_plan, has_all_rows)?,
+        })
     }
 
     /// Each row's group, which is made if it is new.
     fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let before = self.groups();
         let (ids, _) = self.keys.intern(keys, rows)?;
+        self.grow(before).map(|()| ids)
+    }
+
+    /// Makes room for the groups that have come since there were so many.
+    fn grow(&mut self, before: usize) -> Result<()> {
         ballpark_memory::afford((self.groups() - before) * self.bytes_of_a_group())?;
         match &mut self.spread {
             Spread::OneSide(moments) => moments.grow(self.keys.len()),
@@ -268,7 +348,7 @@ impl Totals {
         self.replicates.iter_mut().for_each(|replicates| replicates.grow(self.keys.len()));
         self.distributions.iter_mut().for_each(|histograms| histograms.grow(self.keys.len()));
         self.measures.grow(self.keys.len());
-        Ok(ids)
+        Ok(())
     }
 
     pub fn basis(&self) -> &Basis {

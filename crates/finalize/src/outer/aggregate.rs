@@ -7,27 +7,32 @@ use arrow::array::{ArrayRef, UInt32Array, UInt64Array, new_null_array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::row::{RowConverter, SortField};
-use ballpark_sql::dialect::as_keys;
+use ballpark_sql::dialect::{arithmetic, as_keys};
 use ballpark_sql::{Planned, obstacle};
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, EmitTo, Expr, GroupsAccumulator, when};
+use datafusion::logical_expr::{Aggregate, EmitTo, Expr, ExprSchemable, GroupsAccumulator, Operator, when};
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, expressions};
 use itertools::Itertools;
 
 use super::column::{Column, Estimated, Kind};
-use super::frames::{Frame, Frames, Missing};
+use super::frames::{Frame, Frames, Missing, unseen_reach};
 use super::relation::{Key, Relation, Unseen};
 use super::room_for;
+use crate::delta::SURE_CONFIDENCE;
 use crate::outer::grouping_sets::{grouping_id, sets};
+use crate::undecided::Fate;
 
 pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
     let exprs = grouping_set_to_exprlist(&node.group_expr)?.into_iter().unique().collect_vec();
     let keys: Vec<_> = exprs.iter().map(|expr| input.evaluate(expr)).try_collect()?;
     let has_sets = matches!(node.group_expr[..], [Expr::GroupingSet(_)]);
     if keys.iter().any(|key| key.estimated().is_some()) && (has_sets || !node.aggr_expr.is_empty()) {
-        return obstacle("it groups by an aggregate, and no sample tells which groups will be alike");
+        return obstacle(
+            "it groups by an aggregate, and no sample tells which groups will be alike; store the inner groups as a table first",
+        );
     }
     let input =
         &Relation { is_picked: input.is_picked || !keys.iter().all(Column::is_certain), ..input.clone() };
@@ -66,6 +71,9 @@ pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
         columns.push(Column { values: ids, kind: Kind::Certain });
     }
     let sizes = frames.iter().map(|frame| members(frame).map(|row| input.sizes[row]).sum()).collect();
+    let fate = |frame: &Frame| members(frame).map(|row| input.fates[row]).reduce(Fate::or);
+    let fates =
+        frames.iter().map(|frame| fate(frame).filter(|_| !keys.is_empty()).unwrap_or_default()).collect();
     let unseen = match &input.unseen {
         _ if keys.is_empty() => Unseen::None,
         // A group was nearly missed only if all its rows were.
@@ -78,7 +86,7 @@ pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
     let domain = |at: usize| {
         input.keys.iter().flatten().find(|key| key.column.is_some() && key.column == places[at])?.domain
     };
-    let unique = (0..keys.len()).map(|at| Key { column: Some(at), domain: domain(at) }).collect();
+    let unique = (0..keys.len()).map(|at| Key::new(at, domain(at))).collect();
 
     let fixed = places.iter().flatten().copied().collect();
     let frames =
@@ -105,6 +113,7 @@ pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
         keys: (!has_sets).then_some(unique),
         picks,
         may_be_outranked,
+        fates,
         ..Relation::new(&input.context, columns, sizes)
     }
     .settled())
@@ -163,5 +172,41 @@ fn called(frames: &Frames, call: &AggregateFunction, of: &DataType) -> Planned<C
         cast(&accumulator.evaluate(EmitTo::All).ok()?, of).ok()
     });
     let values = values.flatten().unwrap_or_else(|| new_null_array(of, count));
-    frames.aggregate(if params.distinct { "" } else { name }, &arguments[0], values)
+    let is_sum = name == "sum" && !params.distinct;
+    match is_sum.then(|| of_two_totals(frames.input, &exprs[0]).ok().flatten()).flatten() {
+        Some((product, unseen)) => frames.aggregate(name, (&product, Some(unseen)), values),
+        None => frames.aggregate(if params.distinct { "" } else { name }, (&arguments[0], None), values),
+    }
+}
+
+/// If `expr` is a square or a product of totals, as in an index of concentration, its column, and the most that it can be
+/// in a row that has not been seen. Its bias allows for all the other groups that were missed.
+fn of_two_totals(input: &Relation, expr: &Expr) -> Planned<Option<(Column, f64)>> {
+    let is_two = |it: &Expr| it.as_literal() == Some(&ScalarValue::Float64(Some(2.0)));
+    let places = |of: &DataType| match of {
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => *scale,
+        DataType::Float64 => i8::MAX,
+        _ => 0,
+    };
+    let factors = match (expr, arithmetic(expr)) {
+        (Expr::Cast(cast), _)
+            if places(cast.field.data_type()) >= places(&cast.expr.get_type(&*input.schema)?) =>
+        {
+            return of_two_totals(input, &cast.expr);
+        }
+        (Expr::ScalarFunction(call), _) if call.name() == "power" && is_two(&call.args[1]) => {
+            [&call.args[0]; 2]
+        }
+        (_, Some((left, Operator::Multiply, right))) => [left, right],
+        _ => return Ok(None),
+    };
+    let mut unseen = 1.0;
+    for factor in factors {
+        let total = input.evaluate(factor)?.estimated().and_then(|it| it.total.clone());
+        let Some(total) = total.filter(|it| it.can_be_summed && it.null_is_empty) else { return Ok(None) };
+        unseen *= unseen_reach(Some(&total), input.context.confidence.max(SURE_CONFIDENCE));
+    }
+    // A power has no interval near zero, and a product has.
+    let [left, right] = factors.map(|it| datafusion::logical_expr::cast(it.clone(), DataType::Float64));
+    Ok(Some((input.evaluate(&(left * right))?, unseen)))
 }

@@ -6,18 +6,17 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
-use ballpark_estimate::Width;
 use ballpark_sql::{Planned, obstacle, widen};
 use datafusion::logical_expr::LogicalPlan;
 use itertools::{Itertools, izip};
 
 use super::column::{Doubt, Estimated, Kind, floats};
 use super::relation::{Pick, Relation, first};
-use super::{Context, Picking};
+use super::{Admitted, Context, Picking};
 use crate::delta::{Cell, Presence};
 use crate::luck::at_odds;
-use crate::{Answer, Asked, Bounds};
-use crate::{identity, worse};
+use crate::{Answer, Asked, Bounds, Undecided};
+use crate::{Errors, NO_ERRORS, caveats, identity, worse_of_each};
 
 /// A relative half-width that only rounding makes.
 const CERTAIN: f64 = 1e-9;
@@ -66,9 +65,16 @@ impl Context {
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::<ArrayRef>::new(), Vec::new());
         // For each of the largest rows, once it has a cell that counts.
-        let mut errors: Vec<Option<Option<Width>>> = vec![None; largest.len()];
+        let mut errors: Vec<Option<Errors>> = vec![None; largest.len()];
         let mut are_keys_settled = true;
-        for ((column, field), is_estimated) in relation.columns.iter().zip(schema.fields()).zip(estimated) {
+        let is_extreme = |(column, is_estimated): (&super::column::Column, &bool)| {
+            is_estimated.then(|| column.estimated().is_some_and(|it| it.is_extreme))
+        };
+        let extremes = relation.columns.iter().zip(estimated).map(is_extreme).collect_vec();
+        let counted = asked.counted(schema, &extremes);
+        for (column, field, is_estimated, &counts) in
+            izip!(&relation.columns, schema.fields(), estimated, &counted)
+        {
             if !is_estimated {
                 fields.push(field.as_ref().clone());
                 columns.push(widen(&column.take(&first(shown))?.values, field.data_type())?);
@@ -92,8 +98,8 @@ impl Context {
                     Some(_) => is_rank && cell.low.or(cell.high).is_some(),
                     None => presence(row as usize) == Presence::Never,
                 };
-                if !is_excused {
-                    *error = Some(worse(error.unwrap_or(Some(Width::default())), cell.relative_half_width()));
+                if !is_excused && counts {
+                    *error = Some(worse_of_each(error.unwrap_or(NO_ERRORS), asked.errors_of(cell)));
                 }
             }
             let part = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
@@ -111,19 +117,27 @@ impl Context {
             && !relation.context.lacks_a_sure_row()
             && !lacks_an_empty_group
             && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);
-        let error =
-            errors.into_iter().flatten().reduce(worse).flatten().filter(|_| are_keys_settled && are_largest);
-        let error = error.filter(|error| has_all_rows || error.stated > CERTAIN);
+        let [error, toward] = [0, 1].map(|kind| asked.error_of(errors.iter().flatten().map(|it| it[kind])));
+        let is_sound =
+            are_keys_settled && are_largest && (has_all_rows || error.is_none_or(|it| it.stated > CERTAIN));
+        let [error, toward] = [error, toward].map(|it| it.filter(|_| is_sound));
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+        let undecided = match asked.is_met_by(toward) {
+            true => relation.context.undecided(plan, asked)?,
+            false => Undecided::NONE,
+        };
         Ok(Answer {
             rows,
             bounds,
             error,
+            toward,
+            caveats: caveats::of_extremes(schema, &extremes, &counted).into_iter().collect(),
             groups,
             deciding: Vec::new(),
             contenders: Vec::new(),
             sampled: None,
             is_ambiguous: ambiguous[..shown].contains(&true),
+            undecided,
         })
     }
 }
@@ -145,7 +159,7 @@ fn ambiguous(
     if !may_go.contains(&true) {
         return Ok(none);
     }
-    context.admits_all.set(true);
+    context.admitted.set(Admitted::All);
     let candidates = match context.run(plan) {
         Ok(candidates) if candidates.rows() > relation.rows() => candidates,
         Ok(_) => return Ok(none),

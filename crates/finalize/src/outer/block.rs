@@ -23,7 +23,7 @@ pub fn relation(context: &Rc<Context>, found: &Found, keys: usize) -> Relation {
                 let total = Some(Total::of(Deviation::default()));
                 column.kind = Kind::Estimated(Estimated { total, ..Estimated::given(&column.values, None) });
             }
-            let keys = (0..keys).map(|at| Key { column: Some(at), domain: None }).collect();
+            let keys = (0..keys).map(|at| Key::new(at, None)).collect();
             return Relation { is_sampled: true, keys: Some(keys), ..relation };
         }
     };
@@ -46,8 +46,7 @@ pub fn relation(context: &Rc<Context>, found: &Found, keys: usize) -> Relation {
             bound: sample.groups_of_a_unit(),
         },
     };
-    let keys =
-        sampled.domains.iter().enumerate().map(|(at, &domain)| Key { column: Some(at), domain }).collect();
+    let keys = sampled.domains.iter().enumerate().map(|(at, &domain)| Key::new(at, domain)).collect();
     let relation = Relation::new(context, (0..sampled.columns.len()).map(column).collect(), sizes);
     let mut relation = Relation { is_sampled: true, unseen, keys: Some(keys), ..relation }.settled();
     if sampled.are_whole && !relation.is_complete() {
@@ -81,6 +80,7 @@ fn estimated(context: &Rc<Context>, sampled: &Arc<Sampled>, aggregate: usize, na
         Node::Aggregate(Aggregate::Sum { sum, scale, .. }) => Some((sum, 0.1_f64.powi(scale as i32))),
         _ => None,
     };
+    let is_extreme = sampled.are_extremes[aggregate];
     let total = summed.filter(|_| !sampled.are_whole).map(|(measure, slope)| {
         let gradient = (0..sampled.counted.len()).map(|at| if at == measure { slope } else { 0.0 });
         Total::of(Deviation::of_unseen(&sampled.sample, name, gradient.collect()))
@@ -99,10 +99,14 @@ fn estimated(context: &Rc<Context>, sampled: &Arc<Sampled>, aggregate: usize, na
         let evidence = Evidence::of_groups(&**sample, counted, given);
         let (point, ends) = evidence.point(&formula.root, group, confidence)?;
         let deviation = Deviation::of_group(sample, group, point.gradient);
-        Some(Quantity { bias: point.bias, ..Quantity::new(point.value, deviation, point.slack, ends) })
+        Some(Quantity {
+            stray: point.stray,
+            bias: point.bias,
+            ..Quantity::new(point.value, deviation, point.slack, ends)
+        })
     };
     Column {
         values,
-        kind: Kind::Estimated(Estimated { total, ..Estimated::new(context, quantity, presence) }),
+        kind: Kind::Estimated(Estimated { total, is_extreme, ..Estimated::new(context, quantity, presence) }),
     }
 }

@@ -52,6 +52,10 @@ pub struct Estimated {
     pub doubt: Option<Doubt>,
     /// A rank is never within 1%, and need not be for an answer to be usable.
     pub is_rank: bool,
+    /// Whether it is made of the rows' MIN and MAX alone, which no sample makes precise.
+    pub is_extreme: bool,
+    /// By row, if a window has made it: the relative half-width of the estimate that orders that.
+    pub ordered_by: Option<Rc<dyn Fn(usize) -> Option<Width>>>,
 }
 
 #[derive(Clone)]
@@ -70,6 +74,8 @@ pub struct Quantity {
     pub deviation: Deviation,
     /// How far it may be off besides. Infinite where the deviation is not to be trusted.
     pub slack: f64,
+    /// As [`Point::stray`](crate::delta::Point::stray).
+    pub stray: f64,
     /// As [`Point::bias`](crate::delta::Point::bias).
     pub bias: f64,
     pub ends: Ends,
@@ -90,7 +96,7 @@ impl Kind {
 
 impl Quantity {
     pub fn new(value: f64, deviation: Deviation, slack: f64, ends: Ends) -> Self {
-        Self { value, deviation, slack, bias: 0.0, ends, is_soft: [false; 2], rounding: None }
+        Self { value, deviation, slack, stray: 0.0, bias: 0.0, ends, is_soft: [false; 2], rounding: None }
     }
 
     pub fn within(value: f64, ends: Ends) -> Self {
@@ -156,7 +162,15 @@ impl Estimated {
     ) -> Self {
         let (quantity, presence) =
             (remembered(context, None, quantity), remembered(context, Presence::Unsure, presence));
-        Self { quantity, presence, total: None, doubt: None, is_rank: false }
+        Self {
+            quantity,
+            presence,
+            total: None,
+            doubt: None,
+            is_rank: false,
+            is_extreme: false,
+            ordered_by: None,
+        }
     }
 
     /// Values that owe nothing to a sample, or with a `doubt`, values of which nothing more is known.
@@ -170,7 +184,15 @@ impl Estimated {
             Some(_) => Presence::Unsure,
             None => Presence::of(nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))),
         };
-        Self { quantity: Rc::new(quantity), presence: Rc::new(presence), total: None, doubt, is_rank: false }
+        Self {
+            quantity: Rc::new(quantity),
+            presence: Rc::new(presence),
+            total: None,
+            doubt,
+            is_rank: false,
+            is_extreme: false,
+            ordered_by: None,
+        }
     }
 }
 
@@ -227,9 +249,13 @@ impl Column {
         ballpark_memory::afford(rows.len() * size_of::<i128>())?;
         let mut kind = self.kind.clone();
         match &mut kind {
-            Kind::Estimated(Estimated { quantity, presence, .. }) => {
+            Kind::Estimated(Estimated { quantity, presence, ordered_by, .. }) => {
                 let rows = rows.clone();
                 let was = move |row| rows.is_valid(row).then(|| rows.value(row) as usize);
+                if let Some(error) = ordered_by {
+                    let (of_source, was) = (error.clone(), was.clone());
+                    *error = Rc::new(move |row| of_source(was(row)?));
+                }
                 let (source, of_source, also_was) = (quantity.clone(), presence.clone(), was.clone());
                 *quantity = Rc::new(move |row| source(was(row)?));
                 *presence = Rc::new(move |row| also_was(row).map_or(Presence::Unsure, &*of_source));
@@ -284,6 +310,7 @@ impl Column {
         let total = total(&formula.root, &operands, &constant);
         let doubt = operands.iter().find_map(|operand| operand.doubt);
         let is_rank = operands.iter().all(|operand| operand.is_rank);
+        let is_extreme = operands.iter().all(|operand| operand.is_extreme);
         let given = formula.given.iter().map(|scalar| floats(&evaluate(scalar, rows))).collect_vec();
         let (name, confidence) = (context.name(), context.confidence);
         let (root, operands, given) = (Rc::new(formula.root), Rc::new(operands), Rc::new(given));
@@ -296,7 +323,8 @@ impl Column {
             }
         };
         let quantity = move |row| apply(&root, &operands, &given, (name, row), confidence);
-        let estimated = Estimated { total, doubt, is_rank, ..Estimated::new(context, quantity, presence) };
+        let estimated =
+            Estimated { total, doubt, is_rank, is_extreme, ..Estimated::new(context, quantity, presence) };
         Ok(Self { values, kind: Kind::Estimated(estimated) })
     }
 }
@@ -327,6 +355,7 @@ fn apply(
         let deviation = deviations.combined(&point.gradient);
         Some(Quantity {
             is_soft,
+            stray: point.stray,
             bias: point.bias,
             ..Quantity::new(point.value, deviation, point.slack, ends)
         })
@@ -341,13 +370,14 @@ fn with_evidence<T>(
     ask: impl FnOnce(&Evidence, &Deviations) -> T,
 ) -> T {
     let presence = &|at: usize| (operands[at].presence)(row);
-    let null = |slack| Operand { value: None, slack, bias: 0.0, ends: ANYTHING, sure_ends: ANYTHING };
+    let null =
+        |slack| Operand { value: None, slack, stray: 0.0, bias: 0.0, ends: ANYTHING, sure_ends: ANYTHING };
     let operand = |(at, of): (usize, &Estimated)| match ((of.quantity)(row).map(Quantity::rounded), &of.total)
     {
         (Some(quantity), _) => {
             let sure_ends = quantity.stretched(SURE);
-            let Quantity { value, deviation, slack, bias, ends, .. } = quantity;
-            (Operand { value: Some(value), slack, bias, ends, sure_ends }, deviation)
+            let Quantity { value, deviation, slack, stray, bias, ends, .. } = quantity;
+            (Operand { value: Some(value), slack, stray, bias, ends, sure_ends }, deviation)
         }
         // The NULL may stand for a whole row that is missing.
         (None, Some(total)) if total.null_is_empty && total.can_be_summed => {

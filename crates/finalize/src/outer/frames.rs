@@ -3,6 +3,7 @@
 //! | | Has an interval |
 //! |---|---|
 //! | SUM of totals | Always. An unseen row is a zero, which the bound allows for. |
+//! | SUM of a product of two totals | Always. An unseen row is a zero, which its bias allows for. |
 //! | SUM of anything else | If the frame lacks no row. |
 //! | COUNT | From the rows that are sure to count, up to all that may, seen or not. |
 //! | MIN, MAX | If the frame lacks no row, or no unseen row could be that far out. |
@@ -17,6 +18,7 @@ use ballpark_estimate::{Deviation, Ends, Pool, most_unseen};
 use ballpark_sql::Planned;
 
 use super::column::{Column, Doubt, Estimated, Kind, Quantity, Total, floats};
+use super::curves::Curves;
 use super::relation::{Relation, Unseen, combinations};
 use super::runs::{Fold, LEAST_RUN, Runs};
 use crate::certain::ANYTHING;
@@ -26,10 +28,6 @@ pub const PICKED: Doubt = "it is taken over rows that estimates have picked";
 pub const UNSEEN: Doubt = "it depends on groups that the sample may have missed, however small they are";
 const UNKNOWN: Doubt = "no interval is carried through that function of many groups";
 
-/// A sum of curves has no interval if it is over more groups than this.
-const MOST_TERMS: usize = 128;
-/// A bias is itself estimated, and only to the second order.
-const FOR_BIAS: f64 = 1.5;
 const MOST_COMPARED: usize = 50_000;
 
 pub struct Frames<'a> {
@@ -99,14 +97,21 @@ pub fn free_combinations(input: &Relation, fixed: &[usize]) -> f64 {
 }
 
 impl Frames<'_> {
-    /// `values` are those of the function of `argument`, for each frame.
-    pub fn aggregate(&self, function: &str, argument: &Column, values: ArrayRef) -> Planned<Column> {
+    /// `values` are those of the function of `argument`, for each frame. If that is a product of two totals, no row that is
+    /// `unseen` has a greater one than this.
+    pub fn aggregate(
+        &self,
+        function: &str,
+        (argument, unseen): (&Column, Option<f64>),
+        values: ArrayRef,
+    ) -> Planned<Column> {
         let input = self.input;
         let may_be_complete = input.is_complete() || free_combinations(input, &self.fixed).is_finite();
         let (of, is_estimated) = (argument.take(&self.order)?, argument.estimated().is_some());
         let (members, present) = (of.as_estimate(), of.values.logical_nulls());
         let total = members.total.clone().filter(|total| total.can_be_summed);
         let (confidence, name, inherited) = (input.context.confidence, self.name, members.doubt);
+        let is_extreme = members.is_extreme && matches!(function, "min" | "max");
         let (presence, counts) = (members.presence.clone(), Runs::<Present>::default());
         let mut estimated = match (function, total) {
             _ if !input.is_sampled && !input.is_picked && argument.is_certain() => {
@@ -118,9 +123,9 @@ impl Frames<'_> {
                 let sum = move |frame: &Frame| sums.of(&frame.rows, unseen.named((name, &frame.rows)));
                 Estimated { total: Some(Total { null_is_empty: true, ..total }), ..self.each(&values, sum) }
             }
-            ("sum", None) if may_be_complete => {
-                let runs = Runs::default();
-                self.each(&values, move |frame| sum_of_all(&members, &runs, frame, is_estimated))
+            ("sum", None) if may_be_complete || unseen.is_some() => {
+                let curves = Curves::new(members, is_estimated, unseen, &self.frames);
+                self.each(&values, move |frame| curves.sum(frame))
             }
             ("count", _) if matches!(argument.kind, Kind::Provisional(_)) => {
                 return Ok(Column::rough(values, UNSEEN));
@@ -153,6 +158,7 @@ impl Frames<'_> {
         let (frames, is_count) = (self.frames.clone(), function == "count");
         estimated.presence =
             Rc::new(move |at| if is_count { Presence::Surely } else { frames[at].presence(&*presence) });
+        estimated.is_extreme = is_extreme;
         estimated.doubt = inherited.filter(|_| function != "count");
         Ok(Column { values, kind: Kind::Estimated(estimated) })
     }
@@ -254,47 +260,6 @@ impl Fold for Present {
     fn merge(&mut self, other: &Self) {
         (self.sure, self.unsure) = (self.sure + other.sure, self.unsure + other.unsure);
     }
-}
-
-/// A sum of estimates that are no totals, each of which is a term of its error.
-#[derive(Default)]
-enum Terms {
-    #[default]
-    None,
-    Sum(Quantity),
-    Unknown,
-}
-
-impl Fold for Terms {
-    fn merge(&mut self, other: &Self) {
-        match (&mut *self, other) {
-            (Self::Unknown, _) | (_, Self::None) => {}
-            (_, Self::Unknown) => *self = Self::Unknown,
-            (Self::None, Self::Sum(first)) => *self = Self::Sum(first.clone()),
-            (Self::Sum(sum), Self::Sum(more)) => {
-                sum.deviation.add(&more.deviation, 1.0);
-                (sum.value, sum.slack, sum.bias) =
-                    (sum.value + more.value, sum.slack + more.slack, sum.bias + more.bias);
-                sum.is_soft = [0, 1].map(|end| sum.is_soft[end] || more.is_soft[end]);
-                sum.ends = (sum.ends.0 + more.ends.0, sum.ends.1 + more.ends.1);
-            }
-        }
-        if matches!(self, Self::Sum(sum) if sum.deviation.terms() > MOST_TERMS) {
-            *self = Self::Unknown;
-        }
-    }
-}
-
-/// The terms' errors cancel, but their biases add up. So those, which are lost in the error of one, are allowed for here.
-fn sum_of_all(of: &Estimated, runs: &Runs<Terms>, frame: &Frame, is_estimated: bool) -> Option<Quantity> {
-    (frame.missing.most == 0.0).then_some(())?;
-    let terms = runs.fold(&frame.rows, |all, row| match (of.quantity)(row) {
-        Some(member) => all.merge(&Terms::Sum(member.rounded())),
-        None if is_estimated => *all = Terms::Unknown,
-        None => {}
-    });
-    let Terms::Sum(sum) = terms else { return None };
-    Some(Quantity { slack: sum.slack + FOR_BIAS * sum.bias.abs(), bias: 0.0, ..sum })
 }
 
 /// Sums of totals over ranges of rows.

@@ -16,6 +16,7 @@ use super::column::{Column, Doubt, Estimated, Kind};
 use super::relation::{Key, Relation, Unseen, blind_pick, first};
 use super::room_for;
 use crate::delta::Presence;
+use crate::undecided::Fate;
 
 const PICKED_PARTNER: Doubt = "estimates decide whether its row has a partner";
 
@@ -28,7 +29,7 @@ struct Side<'a> {
     most_partners: f64,
 }
 
-pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
+pub fn join(mut left: Relation, mut right: Relation, join: &Join) -> Planned<Relation> {
     use JoinType::{Full, Inner, Left, LeftAnti, LeftSemi, Right, RightAnti, RightSemi};
     let (mut on, mut conditions, mut is_picked) = (Vec::new(), Vec::from_iter(join.filter.clone()), false);
     let (mut places, mut provisional_keys) = ([Vec::new(), Vec::new()], Vec::new());
@@ -64,11 +65,15 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
         RightSemi | RightAnti => Some(1),
         _ => None,
     };
+    let is_a_list = [&left, &right].map(|it| it.is_complete() && !it.is_picked && !is_picked);
+    for (side, groups) in [(0, &mut left), (1, &mut right)] {
+        if is_a_list[1 - side] && !is_kept[side] && !on.is_empty() {
+            narrow_to_list(groups, &places[side], pairs.keys[1 - side]);
+        }
+    }
     let sides = [(0, &left), (1, &right)].map(|(side, relation)| {
-        let is_joined = |key: &Key| key.column.is_some_and(|at| places[side].contains(&at));
-        let is_unique = relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_joined));
         let most_partners = match relation.is_complete() {
-            _ if is_unique || only == Some(1 - side) => 1.0,
+            _ if is_unique(relation, &places[side]) || only == Some(1 - side) => 1.0,
             true => pairs.most_rows[side].max(1) as f64,
             false => f64::INFINITY,
         };
@@ -78,27 +83,49 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
     let schema = Arc::new(left.schema.join(&right.schema)?);
     let mut rows = pairs.rows.map(|rows| rows.into_iter().map(Some).collect_vec());
     let (mut picks, mut pair_of) = (Vec::new(), (0..rows[0].len() as u32).map(Some).collect_vec());
+    let mut tested = vec![Fate::In; rows[0].len()];
     if let Some(condition) = conjunction(conditions) {
         let plain = [&left, &right].map(|relation| Side { relation, is_kept: false, most_partners: 1.0 });
-        let mut both =
-            Relation { schema, picks: Vec::new(), is_picked: false, ..side_by_side(&plain, &rows)? };
+        let mut both = Relation {
+            schema,
+            picks: Vec::new(),
+            is_picked: false,
+            fates: tested,
+            ..side_by_side(&plain, &rows)?
+        };
         pair_of = both.passing(&condition)?.iter().collect();
         rows = rows.map(|rows| pair_of.iter().flatten().map(|&pair| rows[pair as usize]).collect());
-        (picks, is_picked) = (both.picks, is_picked || both.is_picked);
+        (picks, is_picked, tested) = (both.picks, is_picked || both.is_picked, both.fates);
     }
     let mut joined =
         itertools::izip!(&rows[0], &rows[1], pair_of).map(|(&a, &b, pair)| ([a, b], pair)).collect_vec();
+    // For each row of each side, whether it has a partner.
+    let matched = [0, 1].map(|side| {
+        let mut matched = vec![Fate::Out; sides[side].relation.rows()];
+        for (rows, pair) in &joined {
+            let [ours, theirs, pair] = [rows[side], rows[1 - side], *pair].map(|it| it.unwrap_or(0) as usize);
+            matched[ours] = matched[ours].or(tested[pair].and(sides[1 - side].relation.fates[theirs]));
+        }
+        matched
+    });
     if let Some(side) = only {
         joined = joined.into_iter().unique_by(|it| it.0[side]).filter(|_| !is_kept[side]).collect();
     }
     for side in (0..2).filter(|&side| is_kept[side]) {
-        let mut is_matched = vec![false; sides[side].relation.rows()];
-        rows[side].iter().flatten().for_each(|&row| is_matched[row as usize] = true);
         let alone = |row: usize| ([0, 1].map(|of| (of == side).then_some(row as u32)), None);
-        joined.extend(is_matched.iter().positions(|is_matched| !is_matched).map(alone));
+        joined.extend(matched[side].iter().positions(|it| *it != Fate::In).map(alone));
     }
 
     let mut both = side_by_side(&sides, &[0, 1].map(|side| joined.iter().map(|it| it.0[side]).collect()))?;
+    for (fate, (rows, pair)) in both.fates.iter_mut().zip(&joined) {
+        let side = only.unwrap_or(usize::from(rows[0].is_none()));
+        let row = rows[side].unwrap_or(0) as usize;
+        *fate = match pair {
+            Some(pair) if only.is_none() => fate.and(tested[*pair as usize]),
+            Some(_) => sides[side].relation.fates[row].and(matched[side][row]),
+            None => fate.and(matched[side][row].opposite()),
+        };
+    }
     let pair_of: UInt32Array = joined.iter().map(|it| it.1).collect();
     both.picks.extend(picks.into_iter().map(|(pick, _)| (pick, pair_of.clone())));
     both.is_picked |= is_picked;
@@ -129,6 +156,24 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
     Ok(both)
 }
 
+fn is_unique(relation: &Relation, joined: &[usize]) -> bool {
+    let is_joined = |key: &Key| key.column.is_some_and(|at| joined.contains(&at));
+    relation.keys.as_ref().is_some_and(|keys| keys.iter().all(is_joined))
+}
+
+/// Only the groups that a complete `list` names can be in the join, as with the lanes of a bid. So once each of those has
+/// been met, it does not matter which others the sample has missed.
+fn narrow_to_list(groups: &mut Relation, joined: &[usize], list: Keys) {
+    if list.unmatched == 0 && is_unique(groups, joined) {
+        groups.unseen = Unseen::None;
+    }
+    for key in
+        groups.keys.iter_mut().flatten().filter(|key| key.column.is_some_and(|at| joined.contains(&at)))
+    {
+        key.most_values = key.most_values.min(list.all as f64);
+    }
+}
+
 /// Notes what is unsure of a column that an outer join has taken from `side`, and filled up with NULLs.
 fn make_optional(column: &mut Column, side: &Relation, has_partner: &Rc<[bool]>, is_by_estimates: bool) {
     let (is_picked, is_complete) = (is_by_estimates || side.is_picked, side.is_complete());
@@ -153,6 +198,14 @@ struct Pairs {
     rows: [Vec<u32>; 2],
     /// For each side, of any one key.
     most_rows: [usize; 2],
+    keys: [Keys; 2],
+}
+
+/// How many distinct keys one side has that can match.
+#[derive(Clone, Copy)]
+struct Keys {
+    all: usize,
+    unmatched: usize,
 }
 
 impl Pairs {
@@ -168,7 +221,15 @@ impl Pairs {
         }
         room_for(by_key.iter().map(|[ours, theirs]| ours.len() * theirs.len()).sum())?;
         let pairs = by_key.iter().flat_map(|[ours, theirs]| ours.iter().cartesian_product(theirs));
+        let keys = [0, 1].map(|side| {
+            let ours = by_key.iter().filter(|rows| !rows[side].is_empty());
+            Keys {
+                all: ours.clone().count(),
+                unmatched: ours.filter(|rows| rows[1 - side].is_empty()).count(),
+            }
+        });
         Ok(Self {
+            keys,
             rows: pairs.map(|(a, b)| (*a, *b)).unzip::<_, _, Vec<_>, Vec<_>>().into(),
             most_rows: [0, 1].map(|side| by_key.iter().map(|rows| rows[side].len()).max().unwrap_or(0)),
         })
@@ -226,6 +287,7 @@ fn side_by_side(sides: &[Side; 2], rows: &[Vec<Option<u32>>; 2]) -> Planned<Rela
             .zip(&right.may_be_outranked)
             .map(|(a, b)| a | b)
             .collect(),
+        fates: left.fates.iter().zip(&right.fates).map(|(a, b)| a.and(*b)).collect(),
         picks: [left.picks, right.picks].concat(),
         ..Relation::new(&left.context, [left.columns, right.columns].concat(), sizes)
     })

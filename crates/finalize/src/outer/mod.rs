@@ -11,9 +11,11 @@
 //! block       a block's groups as a relation
 //! join        joins
 //! runs        folds over ranges of rows that overlap
+//! curves      sums of estimates that are no totals
 //! frames      SUM, COUNT, MIN and MAX over sets of rows, for the next two
 //! aggregate   GROUP BY and grouping sets
 //! window      window functions
+//! fates       the rows that may yet enter the answer, or leave it
 //! answer      the rows to show, with their intervals
 //! ```
 //!
@@ -30,6 +32,8 @@ mod aggregate;
 mod answer;
 mod block;
 mod column;
+mod curves;
+mod fates;
 mod frames;
 pub mod grouping_sets;
 mod join;
@@ -70,8 +74,7 @@ pub struct Context {
     names: Cell<u64>,
     /// How some rows have been let in where others may belong.
     picking: Cell<Picking>,
-    /// All rows are let in instead, to see what those others would look like.
-    admits_all: Cell<bool>,
+    admitted: Cell<Admitted>,
     /// The square of the half-width of a row's size, over that size. Absent until a block that is sampled has been read.
     size_doubt: Cell<Option<f64>>,
 }
@@ -81,6 +84,16 @@ enum Picking {
     None,
     Test,
     Contest,
+}
+
+/// Which rows a step that picks by estimates lets in.
+#[derive(Clone, Copy, PartialEq)]
+enum Admitted {
+    Passing,
+    /// All that it cannot rule out, to find those that are undecided.
+    Possible,
+    /// To see what the others would look like.
+    All,
 }
 
 impl Context {
@@ -95,8 +108,8 @@ impl Context {
             Found::Exact(_) => u32::MAX,
         };
         let confidence = for_few_pairs(confidence, blocks.iter().map(pairs).min().unwrap_or(u32::MAX));
-        let (stop, names, picking, admits_all) =
-            (Box::new(stop), Cell::new(0), Picking::None.into(), false.into());
+        let (stop, names, picking, admitted) =
+            (Box::new(stop), Cell::new(0), Picking::None.into(), Admitted::Passing.into());
         Self {
             blocks,
             tables,
@@ -105,7 +118,7 @@ impl Context {
             stop,
             names,
             picking,
-            admits_all,
+            admitted,
             size_doubt: None.into(),
         }
     }

@@ -16,10 +16,11 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, SortExpr};
 use itertools::Itertools;
 
 use super::column::{Column, Estimated, Kind, Quantity, Total, floats};
-use super::{Context, room_for};
+use super::{Admitted, Context, room_for};
 use crate::Domain;
 use crate::delta::Presence;
 use crate::luck::{By, Contest, comparisons, tests_in};
+use crate::undecided::Fate;
 
 #[derive(Clone)]
 pub struct Relation {
@@ -31,6 +32,8 @@ pub struct Relation {
     /// For each row, whether a group that has not been met may well take its place among those that decide when the
     /// answer is usable. So it is where groups are read whole or not at all.
     pub may_be_outranked: Vec<bool>,
+    /// For each row. All are in, unless rows that are only [possible](Admitted::Possible) are let through.
+    pub fates: Vec<Fate>,
     /// Whether it owes anything to a block, though that may be exact by now.
     pub is_sampled: bool,
     pub unseen: Unseen,
@@ -43,7 +46,7 @@ pub struct Relation {
     /// Each with the row that every one of ours was when it was picked.
     pub picks: Vec<(Pick, UInt32Array)>,
     /// The keys that it is sorted by, if it is.
-    pub order: Option<Vec<Column>>,
+    pub order: Option<Vec<(Column, SortOptions)>>,
 }
 
 /// The rows that it lacks because their groups have not been seen.
@@ -63,6 +66,14 @@ pub struct Key {
     /// Absent once it has been left out of the columns.
     pub column: Option<usize>,
     pub domain: Option<Domain>,
+    /// It has no more values than this. A join to a list may leave fewer than its domain has.
+    pub most_values: f64,
+}
+
+impl Key {
+    pub fn new(column: usize, domain: Option<Domain>) -> Self {
+        Self { column: Some(column), domain, most_values: domain.map_or(f64::INFINITY, |it| it.size()) }
+    }
 }
 
 /// A choice among rows by an estimate, which flatters those that were chosen. For each row, it gives how much less
@@ -113,7 +124,7 @@ pub fn first(rows: usize) -> UInt32Array {
 
 /// How many combinations of values the keys can have.
 pub fn combinations<'a>(keys: impl IntoIterator<Item = &'a Key>) -> f64 {
-    keys.into_iter().map(|key| key.domain.map_or(f64::INFINITY, |domain| domain.size().max(1.0))).product()
+    keys.into_iter().map(|key| key.most_values.max(1.0)).product()
 }
 
 impl Relation {
@@ -123,6 +134,7 @@ impl Relation {
             schema: Arc::new(DFSchema::empty()),
             columns,
             may_be_outranked: vec![false; sizes.len()],
+            fates: vec![Fate::In; sizes.len()],
             sizes,
             is_sampled: false,
             unseen: Unseen::None,
@@ -239,20 +251,23 @@ impl Relation {
     /// A NULL gives a row of NULLs.
     pub fn take(&self, rows: &UInt32Array) -> Planned<Self> {
         (self.context.stop)()?;
-        let take = |columns: &[Column]| columns.iter().map(|column| column.take(rows)).try_collect();
+        let order = |keys: &[(Column, SortOptions)]| -> Planned<_> {
+            keys.iter().map(|(key, by)| Ok((key.take(rows)?, *by))).collect()
+        };
         let pick = |(pick, was): &(Pick, UInt32Array)| -> Planned<_> {
             Ok((pick.clone(), arrow::compute::take(was, rows, None)?.as_primitive().clone()))
         };
         Ok(Self {
             context: self.context.clone(),
             schema: self.schema.clone(),
-            columns: take(&self.columns)?,
+            columns: self.columns.iter().map(|column| column.take(rows)).try_collect()?,
             sizes: taken(&self.sizes, rows),
             may_be_outranked: taken(&self.may_be_outranked, rows),
+            fates: taken(&self.fates, rows),
             unseen: self.unseen.take(rows),
             keys: self.keys.clone(),
             picks: self.picks.iter().map(pick).try_collect()?,
-            order: self.order.as_deref().map(take).transpose()?,
+            order: self.order.as_deref().map(order).transpose()?,
             ..*self
         })
     }
@@ -267,12 +282,15 @@ impl Relation {
         let outcome = self.evaluate(predicate)?;
         if !outcome.is_certain() {
             (self.is_picked, self.is_full) = (true, false);
+            if self.context.admitted.get() == Admitted::Possible {
+                return self.may_pass(predicate);
+            }
             let mut is_contest = false;
             for test in tests_in(predicate) {
                 is_contest |= self.note_tested(test)?;
             }
             self.context.note_pick(is_contest);
-            if self.context.admits_all.get() {
+            if self.context.admitted.get() == Admitted::All {
                 return Ok(first(self.rows()));
             }
         }
@@ -333,6 +351,7 @@ impl Relation {
                 *may_be_outranked |= !(is_by_total && is_ahead);
             }
         }
+        let keys = keys.into_iter().zip(by.iter().map(options)).collect();
         Self { order: Some(keys), ..self }.take(&rows)?.limit(0, fetch)
     }
 
@@ -359,12 +378,15 @@ impl Relation {
         let end = fetch.map_or(usize::MAX, |fetch| skip.saturating_add(fetch)).min(relation.rows());
         relation.is_full |=
             !relation.is_picked && fetch.is_some_and(|fetch| end == skip.saturating_add(fetch));
-        relation.is_picked |= relation.is_sampled || !relation.order.iter().flatten().all(Column::is_certain);
+        relation.is_picked |=
+            relation.is_sampled || !relation.order.iter().flatten().all(|(key, _)| key.is_certain());
         let is_ordered = relation.order.as_ref().is_some_and(|keys| !keys.is_empty());
         if relation.is_picked && is_ordered && (skip > 0 || end < relation.rows()) {
             relation.context.note_pick(true);
-            if relation.context.admits_all.get() {
-                return Ok(relation);
+            match relation.context.admitted.get() {
+                Admitted::Passing => {}
+                Admitted::Possible => return relation.may_be_placed(skip..end),
+                Admitted::All => return Ok(relation),
             }
         }
         relation.note_shown(skip..end, skip..end)?;
@@ -380,7 +402,8 @@ impl Relation {
         let keys = self.order.as_deref().unwrap_or_default();
         let by_size =
             self.context.size_doubt.get().filter(|_| keys.is_empty()).map(|it| self.sizes_within(it));
-        let criteria = keys.iter().filter(|key| !key.is_certain()).chain(&by_size).collect_vec();
+        let criteria =
+            keys.iter().map(|it| &it.0).filter(|key| !key.is_certain()).chain(&by_size).collect_vec();
         let passed = (0..self.rows()).map(|row| shown.contains(&row)).collect();
         let pick = pick(&self.context, &criteria, passed, By::Order)?;
         self.picks
@@ -428,6 +451,7 @@ impl Relation {
         let columns = schema.fields().iter().enumerate().map(column).try_collect()?;
         let mut union = Self::new(&inputs[0].context, columns, sizes);
         union.may_be_outranked = inputs.iter().flat_map(|input| &input.may_be_outranked).copied().collect();
+        union.fates = inputs.iter().flat_map(|input| &input.fates).copied().collect();
         let (mut all_weights, mut all_bounds) = (Vec::new(), 0.0_f64);
         for (input, start) in inputs.iter().zip(starts) {
             union.is_sampled |= input.is_sampled;
@@ -495,10 +519,12 @@ fn stacked(inputs: &[Relation], at: usize, starts: &[usize]) -> Kind {
         total,
         doubt,
         is_rank,
+        is_extreme: estimated().all(|part| part.is_extreme),
+        ordered_by: None,
     })
 }
 
-fn passed(test: &Column) -> Vec<bool> {
+pub fn passed(test: &Column) -> Vec<bool> {
     floats(&test.values).iter().map(|passed| passed == Some(1.0)).collect()
 }
 

@@ -31,7 +31,7 @@ use crate::delta::Presence;
 const BY_ESTIMATES: Doubt = "its window is ordered or partitioned by estimates";
 
 /// The row that a value is copied from, and whether that will stay so.
-type Source = (Option<u32>, bool);
+type CopiedRow = (Option<u32>, bool);
 
 pub fn window(mut input: Relation, node: &Window) -> Planned<Relation> {
     let (mut columns, name) = (Vec::new(), input.context.name());
@@ -42,7 +42,11 @@ pub fn window(mut input: Relation, node: &Window) -> Planned<Relation> {
         let sorted = Sorted::new(&input, name, &call.params)?;
         let mut back = vec![0; input.rows()];
         sorted.order.values().iter().enumerate().for_each(|(place, &row)| back[row as usize] = place as u32);
-        columns.push(sorted.called(&call, field.data_type())?.take(&back.into())?);
+        let mut column = sorted.called(&call, field.data_type())?;
+        if let Kind::Estimated(estimated) = &mut column.kind {
+            estimated.ordered_by = input.context.ordered_by(&sorted.order_keys);
+        }
+        columns.push(column.take(&back.into())?);
     }
     input.columns.extend(columns);
     Ok(Relation { order: None, ..input })
@@ -189,7 +193,7 @@ impl<'a> Sorted<'a> {
         let (input, fixed) = (&self.rows, self.fixed.clone());
         let order = (0..input.rows() as u32).collect();
         let frames = Frames { input, order, frames: self.frames()?.into(), fixed, name: self.name() };
-        let mut column = frames.aggregate(name, argument, values)?;
+        let mut column = frames.aggregate(name, (argument, None), values)?;
         if let Kind::Estimated(estimated) = &mut column.kind {
             // A row that is unseen would have as large a sum as its neighbours.
             estimated.total = None;
@@ -205,7 +209,7 @@ impl<'a> Sorted<'a> {
     }
 
     /// For LAG and its kin, if that can be known.
-    fn sources(&self, name: &str) -> Planned<Option<Vec<Source>>> {
+    fn sources(&self, name: &str) -> Planned<Option<Vec<CopiedRow>>> {
         let neighbours = self.neighbours();
         let offset = self.params.args.get(1).map_or(Some(1.0), |offset| count(offset.as_literal()?));
         let may_be_complete =
@@ -213,7 +217,7 @@ impl<'a> Sorted<'a> {
         let Some(offset) = offset.filter(|_| may_be_complete && self.params.null_treatment.is_none()) else {
             return Ok(None);
         };
-        let mut sources: Vec<Source> = Vec::new();
+        let mut sources: Vec<CopiedRow> = Vec::new();
         if let "lag" | "lead" = name {
             let step = if name == "lag" { -offset } else { offset };
             for (rows, missing) in &self.partitions {

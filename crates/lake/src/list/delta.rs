@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::Field;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use delta_kernel::engine::arrow_conversion::TryFromKernel;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::table_features::{ColumnMappingMode, TableFeature};
@@ -30,13 +30,16 @@ pub fn is_at(place: &str) -> Result<bool> {
     folder::has_files(&format!("{place}/_delta_log"))
 }
 
-pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
+/// With no `version`, the latest.
+pub fn list(place: &str, version: Option<u64>, listing: &mut Listing) -> Result<()> {
     let (store, folder) = root_of(place)?;
     // The path of a deletion vector is decoded just once, and may be absolute.
     let plain_engine = DefaultEngineBuilder::new(store.clone()).build();
     let (store, root) = without_escapes(store, &folder)?;
     let engine = DefaultEngineBuilder::new(store).build();
-    let snapshot = Snapshot::builder_for(&root).build(&engine).map_err(failed)?;
+    let builder =
+        version.into_iter().fold(Snapshot::builder_for(&root), |builder, at| builder.at_version(at));
+    let snapshot = builder.build(&engine).map_err(failed)?;
     // The kernel asks only that the commits have no gap.
     let log = snapshot.log_segment();
     if log.checkpoint_version.is_none()
@@ -56,7 +59,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
         if is_mapped && field.data_type().is_nested() {
             let message =
                 format!("column {:?} is nested, which cannot be read with column mapping", field.name());
-            return Err(Error::user("unsupported", message));
+            return Err(Error::user(Code::Unsupported, message));
         }
         let id = field.metadata().get("delta.columnMapping.id").and_then(|id| id.parse().ok());
         listing.fields.extend(id.filter(|_| is_mapped).map(|id| (id, field.name().clone())));
@@ -111,6 +114,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     // Like the places of its files, this has no `..` in it.
     listing.table_folder =
         Some(place_of(&folder.join(".").map_err(unreadable)?)?.trim_end_matches('/').into());
+    listing.delta = Some((place.into(), snapshot.version()));
     listing.add_of_table(place, files)
 }
 

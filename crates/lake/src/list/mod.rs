@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ pub struct File {
 }
 
 /// A column as a Delta or Iceberg table declares it. Files may lack it, or have it under an older name.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Declared {
     pub name: String,
     pub data_type: DataType,
@@ -80,6 +80,8 @@ pub struct Listing {
     /// The folder of a Delta or Iceberg table, which its source need not name.
     table_folder: Option<String>,
     pub(crate) declared: Option<Vec<Declared>>,
+    /// The place and the version of a Delta table.
+    delta: Option<(String, u64)>,
     /// The name of each of a table's fields, by an id that it keeps for life.
     fields: BTreeMap<i32, String>,
     /// The folders that were searched, each with its pattern.
@@ -161,7 +163,7 @@ pub fn list(sources: &[String], options: &Options) -> Result<Listing> {
     }
     if listing.declared.is_some() && sources.len() > 1 {
         return Err(Error::user(
-            "bad_request",
+            Code::BadRequest,
             "load a Delta or Iceberg table by itself, with no other files",
         ));
     }
@@ -267,7 +269,7 @@ impl Listing {
         let mut files = match found {
             Found::Pipe(pipe) => return self.add_copy(source, pipe),
             Found::Folder if options.format.is_none() && delta::is_at(place)? => {
-                return delta::list(place, self);
+                return delta::list(place, None, self);
             }
             Found::Folder if options.format.is_none() && iceberg::is_at(place)? => {
                 return iceberg::list_by_hint(place, self);

@@ -9,9 +9,11 @@
 //!
 //! A record that an earlier release made may lack any part after the first.
 
+use std::collections::BTreeMap;
+
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{File, Listing, folder};
+use super::{File, Listing, delta, folder};
 use crate::findings::without_findings;
 
 pub(crate) const VERSION_MARK: char = '@';
@@ -19,6 +21,8 @@ pub(crate) const VERSION_MARK: char = '@';
 pub(super) const STAMP_MARK: char = '#';
 /// The owner is a hash of the table's folder. Where a file lies does not say whose it is.
 const OWNER_MARK: char = '^';
+/// Each costs a reading of the log.
+const MOST_VERSIONS_BACK: usize = 200;
 
 impl File {
     /// Whether two recorded versions under one name are of one file. Whatever comes through a pipe has the pipe's name.
@@ -62,6 +66,20 @@ impl Listing {
         file == cut(version, VERSION_MARK).0
             && (its_stamp.is_none() || its_stamp == stamp)
             && fields.is_none_or(|fields| self.still_has_fields(fields))
+    }
+
+    /// The files that its Delta table had when it had just these, at these versions, and the columns that it has now.
+    /// `None` if it is no Delta table, or was not so lately.
+    pub fn files_when(&self, loaded: &BTreeMap<String, String>) -> Option<Vec<File>> {
+        let (place, latest) = self.delta.as_ref()?;
+        let earlier = (0..*latest).rev().take(MOST_VERSIONS_BACK).map_while(|version| {
+            let mut then = Self::default();
+            delta::list(place, Some(version), &mut then).ok()?;
+            (then.declared == self.declared).then_some(then.files)
+        });
+        let is_loaded =
+            |file: &File| loaded.get(file.name()).is_some_and(|it| self.is_unchanged(&file.version, it));
+        earlier.into_iter().find(|files| files.len() == loaded.len() && files.iter().all(is_loaded))
     }
 
     /// Differs whenever any of its rows or columns may.

@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, make_array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, MILLISECONDS_IN_DAY};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use itertools::Itertools;
 use parquet::basic::Type;
 use parquet::file::metadata::FileMetaData;
@@ -118,7 +118,7 @@ fn depends_on_zone(name: &str) -> Error {
         "column {name:?} has a time before 1900 in the old Julian-Gregorian calendar, whose meaning depends on its \
          writer's time zone; give --type {name}=TIMESTAMP to take that for UTC"
     );
-    Error::user("bad_value", message)
+    Error::user(Code::BadValue, message)
 }
 
 #[cfg(test)]

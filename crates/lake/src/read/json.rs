@@ -4,10 +4,12 @@
 //! they were written and parsed like those of CSV, because Arrow's reader cuts 1.5 down to fit an integer without a word.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 use std::io::BufRead;
 use std::sync::LazyLock;
 
-use arrow::array::RecordBatch;
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::kernels::zip::zip;
 use ballpark_error::Result;
 use ballpark_storage::LogicalType;
 use indexmap::{IndexMap, IndexSet};
@@ -16,10 +18,11 @@ use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::debezium::{Debezium, DeclaredType};
 use super::sniff::{NOT_UTF8, Text, skip_line, unread};
 use super::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES, values};
 use crate::reading::{Assembly, Column, Origin};
-use crate::{Reading, bad_file};
+use crate::{Format, Reading, bad_file};
 
 /// Deeper objects stay JSON.
 const MOST_DEPTH: usize = 8;
@@ -36,11 +39,26 @@ pub struct ObjectCutter {
     file: Text,
     next_row: u64,
     in_array: bool,
+    /// Present if each object is a record of a change to a row.
+    records: Option<Box<Debezium>>,
+    /// The last record's rows that have yet to be taken.
+    waiting: std::vec::IntoIter<String>,
 }
 
 impl ObjectCutter {
-    pub fn new(file: Text) -> Self {
-        Self { file, next_row: 1, in_array: false }
+    pub fn new(file: Text, records: Option<Debezium>) -> Self {
+        Self {
+            file,
+            next_row: 1,
+            in_array: false,
+            records: records.map(Box::new),
+            waiting: Default::default(),
+        }
+    }
+
+    /// The types that the records so far have declared for their columns.
+    pub fn into_declared_types(self) -> HashMap<String, DeclaredType> {
+        self.records.map(|records| records.types).unwrap_or_default()
     }
 
     pub fn has_ended(&mut self) -> Result<bool> {
@@ -51,7 +69,7 @@ impl ObjectCutter {
         let mut objects = Objects { first_row: self.next_row, text: Vec::new(), ends: Vec::new() };
         while objects.ends.len() < BATCH_ROWS / 4 && objects.text.len() < BATCH_BYTES {
             if !self
-                .cut(&mut objects.text)
+                .cut_row(&mut objects.text)
                 .map_err(|error| error.during(format_args!("row {}", self.next_row)))?
             {
                 break;
@@ -60,6 +78,22 @@ impl ObjectCutter {
             self.next_row += 1;
         }
         Ok((!objects.ends.is_empty()).then_some(objects))
+    }
+
+    /// Adds the next row's object, unless the file has ended.
+    fn cut_row(&mut self, text: &mut Vec<u8>) -> Result<bool> {
+        let start = text.len();
+        loop {
+            if let Some(row) = self.waiting.next() {
+                text.extend_from_slice(row.as_bytes());
+                return Ok(true);
+            }
+            if !self.cut(text)? {
+                return Ok(false);
+            }
+            let Some(records) = &mut self.records else { return Ok(true) };
+            self.waiting = records.rows_of(&text.split_off(start))?.into_iter();
+        }
     }
 
     /// Adds the next object, unless the file has ended. Only its braces and quotes are looked at here.
@@ -72,6 +106,7 @@ impl ObjectCutter {
                 (Some(b'['), false) | (Some(b']'), true) => self.in_array = !self.in_array,
                 (Some(b' ' | b'\t' | b'\r' | b'\n'), _) | (Some(b','), true) => {}
                 (Some(b'#' | b'/'), _) if self.skip_comment()? => continue,
+                (Some(b'n'), _) if self.records.is_some() && self.skip_null()? => continue,
                 _ => return Err(bad_file("it is not a JSON object; each row must be one, as {\"id\": 1}")),
             }
             self.file.consume(1);
@@ -109,6 +144,17 @@ impl ObjectCutter {
         Err(bad_file("it is longer than 16 MiB; is a quote or a brace left open?"))
     }
 
+    /// Passes over a `null`, which is how Kafka's tombstones are printed. Returns whether this is one.
+    fn skip_null(&mut self) -> Result<bool> {
+        for letter in b"null" {
+            if unread(&mut self.file)?.first() != Some(letter) {
+                return Ok(false);
+            }
+            self.file.consume(1);
+        }
+        Ok(true)
+    }
+
     /// Passes over a line that starts with `#` or `//`. Returns whether this is one.
     fn skip_comment(&mut self) -> Result<bool> {
         let is_hash = unread(&mut self.file)?.starts_with(b"#");
@@ -138,9 +184,22 @@ pub struct Cell<'a> {
 }
 
 impl Cell<'_> {
-    fn as_json(&self, column: &Column) -> Cow<'_, str> {
-        let is_null = || column.nulls.iter().any(|null| null == self.text.trim_ascii());
-        if is_null() { Cow::Borrowed(&self.text) } else { ballpark_sql::compact_json(self.json) }
+    /// Debezium sends a document as a string that has it.
+    fn as_json(&self, column: &Column, reading: &Reading) -> Result<Cow<'_, str>> {
+        if column.nulls.iter().any(|null| null == self.text.trim_ascii()) {
+            return Ok(Cow::Borrowed(&self.text));
+        }
+        if !(self.is_string && reading.options.format == Some(Format::Debezium)) {
+            return Ok(ballpark_sql::compact_json(self.json));
+        }
+        let document: &RawValue = serde_json::from_str(&self.text).map_err(|_| {
+            bad_file(format!(
+                "column {:?} is JSON, and {:?} is not",
+                column.name,
+                format!("{:.60}", self.text)
+            ))
+        })?;
+        Ok(ballpark_sql::compact_json(document.get()))
     }
 }
 
@@ -153,6 +212,8 @@ pub struct Flattened<'a> {
     pub outermost: Vec<usize>,
     /// The fields that were `{}`, and so gave no cell.
     pub empty: IndexSet<String>,
+    /// For each of those columns, the rows that say `null`. The others that have no cell leave the field out.
+    nulls: Vec<Vec<usize>>,
 }
 
 impl Objects {
@@ -163,6 +224,7 @@ impl Objects {
             outermost: Vec::new(),
             key_bytes: 0,
             empty: IndexSet::new(),
+            nulls: Vec::new(),
             name: String::new(),
             row: 0,
             keeps_whole,
@@ -174,38 +236,51 @@ impl Objects {
             added.map_err(|error| error.during(format_args!("row {}", self.first_row + row as u64)))?;
         }
         flattening.cells.values_mut().for_each(|cells| cells.resize(self.ends.len(), None));
-        Ok(Flattened { cells: flattening.cells, outermost: flattening.outermost, empty: flattening.empty })
+        let Flattening { cells, outermost, empty, nulls, .. } = flattening;
+        Ok(Flattened { cells, outermost, empty, nulls })
     }
 }
 
 pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
     let reading: &Reading = &assembly.reading;
     // A field may hold an object in some rows and a plain value in others. It then has columns for both.
-    let Flattened { mut cells, outermost, .. } =
+    let Flattened { cells, outermost, nulls, .. } =
         objects.cells(&|name| reading.keeps_whole(name) && !reading.has_fields(name))?;
     let filled = cells.iter().zip(outermost).filter(|((_, cells), _)| cells.iter().any(Option::is_some));
     reading
         .options
         .require_spared(&Vec::from_iter(filled.map(|((name, _), outermost)| (name, outermost))))?;
-    cells.retain(|_, cells| cells.iter().any(Option::is_some));
-    let bound = reading.bind(&cells.keys().cloned().collect::<Vec<_>>())?;
-    let columns =
-        cells.values().zip(bound).filter_map(|(cells, at)| Some((cells, at?))).map(|(cells, at)| {
-            let column = &reading.columns[at];
-            let is_json = match column.origin {
-                Origin::Named => reading.options.is_named_json(&column.name),
-                _ => column.logical_type == Some(LogicalType::Json),
-            };
-            let of_json = cells.iter().take_while(|_| is_json);
-            let json: Vec<_> = of_json.map(|cell| Some(cell.as_ref()?.as_json(column))).collect();
-            let text = |row: usize| Some(&*cells[row].as_ref()?.text);
-            let values = (0..cells.len()).map(|row| if is_json { json[row].as_deref() } else { text(row) });
-            // Whichever notation the strings have, a number of JSON has a decimal point.
-            let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);
-            let parsed = values::parse_some_plain(values, column, is_plain);
-            let parsed = parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?;
-            check_guess(cells, column).map(|()| (at, parsed))
-        });
+    let has_default = |name: &str| {
+        let column = reading.column_for(name).ok().flatten();
+        column.and_then(|at| reading.columns[at].default.as_ref()?.text()).is_some()
+    };
+    let mut fields = Vec::from_iter(cells.iter().zip(&nulls));
+    fields.retain(|((name, cells), _)| cells.iter().any(Option::is_some) || has_default(name));
+    let bound = reading.bind(&Vec::from_iter(fields.iter().map(|((name, _), _)| String::clone(name))))?;
+    let fields = fields.into_iter().zip(bound).filter_map(|(field, at)| Some((field, at?)));
+    let columns = fields.map(|(((name, cells), nulls), at)| {
+        let column = &reading.columns[at];
+        let is_json = match column.origin {
+            Origin::Named => reading.options.is_named_json(&column.name),
+            _ => column.logical_type == Some(LogicalType::Json),
+        };
+        let of_json = cells.iter().take_while(|_| is_json);
+        let json = of_json.map(|cell| cell.as_ref().map(|it| it.as_json(column, reading)).transpose());
+        let json: Vec<_> = json.collect::<Result<_>>()?;
+        let text = |row: usize| Some(&*cells[row].as_ref()?.text);
+        let values = (0..cells.len()).map(|row| if is_json { json[row].as_deref() } else { text(row) });
+        // Whichever notation the strings have, a number of JSON has a decimal point.
+        let is_plain = |row: usize| cells[row].as_ref().is_some_and(|cell| !cell.is_string);
+        let parsed = values::parse_some_plain(values, column, is_plain);
+        let parsed = parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?;
+        check_guess(cells, column)?;
+        if !has_default(name) {
+            return Ok((at, parsed));
+        }
+        let is_omitted = |row: usize| cells[row].is_none() && nulls.binary_search(&row).is_err();
+        let omitted = BooleanArray::from(Vec::from_iter((0..cells.len()).map(is_omitted)));
+        Ok((at, zip(&omitted, &column.omitted(cells.len())?, &parsed)?))
+    });
     assembly.rows(columns.collect::<Result<_>>()?, objects.ends.len())
 }
 
@@ -219,6 +294,7 @@ fn check_guess(cells: &[Option<Cell>], column: &Column) -> Result<()> {
         return Err(column.doubt(nested));
     }
     column.check_values(cells.iter().flatten().map(|it| &*it.text))?;
+    column.check_thousands(texts(true))?;
     column.check_strings(texts(true))
 }
 
@@ -228,6 +304,7 @@ struct Flattening<'a, 'b> {
     /// Of the outermost field at hand.
     key_bytes: usize,
     empty: IndexSet<String>,
+    nulls: Vec<Vec<usize>>,
     /// Of the field at hand.
     name: String,
     row: usize,
@@ -284,6 +361,8 @@ impl<'a> Flattening<'a, '_> {
         if cells.len() > self.row {
             return Err(bad_file(format!("it has the field {name:?} twice")));
         }
+        self.nulls.resize(self.nulls.len().max(at + 1), Vec::new());
+        self.nulls[at].extend(cell.is_none().then_some(self.row));
         cells.resize(self.row, None);
         cells.push(cell);
         Ok(())
@@ -291,26 +370,26 @@ impl<'a> Flattening<'a, '_> {
 }
 
 #[derive(Deserialize)]
-struct Unescaped<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct Unescaped<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 /// Unlike a map, it keeps a key that is repeated.
 #[derive(Default)]
-struct Members<'a>(Vec<(Unescaped<'a>, &'a RawValue)>);
+pub(super) struct Members<'a>(pub Vec<(Unescaped<'a>, &'a RawValue)>);
 
-impl<'a> Deserialize<'a> for Members<'a> {
-    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+impl<'de: 'a, 'a> Deserialize<'de> for Members<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_map(Self::default())
     }
 }
 
-impl<'a> Visitor<'a> for Members<'a> {
+impl<'de: 'a, 'a> Visitor<'de> for Members<'a> {
     type Value = Self;
 
     fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str("an object")
     }
 
-    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
         while let Some(member) = map.next_entry()? {
             self.0.push(member);
         }

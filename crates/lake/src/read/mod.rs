@@ -2,6 +2,7 @@
 
 mod calendar;
 pub(crate) mod csv;
+pub mod debezium;
 mod deltas;
 mod encoding;
 mod footer;
@@ -14,6 +15,7 @@ pub(crate) mod parquet;
 mod range_index;
 pub(crate) mod sniff;
 pub(crate) mod values;
+pub(crate) mod workbook;
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -34,16 +36,18 @@ const BATCH_BYTES: usize = 8 << 20;
 /// Without a limit, one stray quote would pull the rest of the file into memory.
 const MAX_ROW_BYTES: u64 = 16 << 20;
 const BATCHES_AHEAD: usize = 4;
+/// Of a workbook, which is read into memory, and of an upload. A small file may unpack to any size.
+const MOST_UNPACKED_BYTES: u64 = 256 << 20;
 
 /// Yields the file's rows in order. It ends after its first error.
 struct FileReader {
     name: String,
     object: Arc<Object>,
-    source: Option<Source>,
+    source: Option<Reader>,
     bytes_read: u64,
 }
 
-enum Source {
+enum Reader {
     Parquet(Box<parquet::Batches>),
     Text(Box<dyn Iterator<Item = Result<RecordBatch>> + Send>),
 }
@@ -55,9 +59,12 @@ impl Reading {
         files: Vec<File>,
         advance: A,
     ) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<A> {
+        if let Some(schema) = &self.backed_up {
+            return itertools::Either::Left(crate::backed_up::batches(files, schema.clone()));
+        }
         let (reading, mut files) = (self.clone(), files.into_iter());
         let mut open: Option<FileReader> = None;
-        std::iter::from_fn(move || {
+        itertools::Either::Right(std::iter::from_fn(move || {
             loop {
                 if let Some(reader) = &mut open {
                     let (before, batch) = (reader.bytes_read, reader.next());
@@ -75,7 +82,7 @@ impl Reading {
                     Err(error) => return Some(Err(error)),
                 }
             }
-        })
+        }))
     }
 
     fn open(self: &Arc<Self>, file: &File) -> Result<FileReader> {
@@ -86,22 +93,23 @@ impl Reading {
             let assembly = |reading| Assembly::new(reading, file).map(Arc::new);
             Ok(match sniff::open(file, &object, self)? {
                 Opened::Parquet(parquet) => {
-                    Source::Parquet(Box::new(parquet.batches(file, assembly(self)?)?))
+                    Reader::Parquet(Box::new(parquet.batches(file, assembly(self)?)?))
                 }
-                _ if is_later_range => Source::Text(Box::new(std::iter::empty())),
-                Opened::Empty => Source::Text(Box::new(std::iter::empty())),
+                _ if is_later_range => Reader::Text(Box::new(std::iter::empty())),
+                Opened::Empty => Reader::Text(Box::new(std::iter::empty())),
                 Opened::Csv(mut reader) => {
-                    let assembly = Assembly::new(&self.for_delimiter(reader.dialect.delimiter), file)?;
+                    let reading = self.for_delimiter(reader.dialect.delimiter);
+                    let assembly = Assembly::new(&reading.counting_from_1904(reader.counts_from_1904), file)?;
                     self.options
                         .require_spared(&Vec::from_iter(reader.names.iter().map(|it| (it, it.len()))))?;
                     let bound = self.bind_all(&reader.names, file)?;
                     let parse = move |records| csv::parse(&records, &bound, &assembly);
-                    Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
+                    Reader::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
                 }
                 Opened::Json(mut reader) => {
                     let assembly = assembly(self)?;
                     let parse = move |objects| json::parse(&objects, &assembly);
-                    Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
+                    Reader::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
                 }
             })
         })?;
@@ -117,8 +125,8 @@ impl Iterator for FileReader {
         let batch = guarded(&self.name, object, || {
             let batch;
             (batch, self.bytes_read) = match source {
-                Source::Parquet(batches) => (batches.next_batch()?, batches.share_of(object.bytes)),
-                Source::Text(batches) => {
+                Reader::Parquet(batches) => (batches.next_batch()?, batches.share_of(object.bytes)),
+                Reader::Text(batches) => {
                     // A search for subtotals reads ahead.
                     (
                         batches.next().transpose()?,
@@ -138,6 +146,12 @@ impl Iterator for FileReader {
 /// They are joined though their results are not wanted. To detach a thread that is just ending can crash glibc.
 struct Threads<T>(VecDeque<thread::JoinHandle<T>>);
 
+impl<T> Threads<T> {
+    fn join_first(&mut self) -> Option<T> {
+        Some(self.0.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    }
+}
+
 impl<T> Drop for Threads<T> {
     fn drop(&mut self) {
         self.0.drain(..).for_each(|thread| drop(thread.join()));
@@ -152,15 +166,14 @@ fn in_parallel<T: Send + 'static>(
 ) -> impl Iterator<Item = Result<RecordBatch>> {
     let (parse, mut parsing) = (Arc::new(parse), Threads(VecDeque::new()));
     std::iter::from_fn(move || {
-        let Threads(parsing) = &mut parsing;
-        while parsing.len() < BATCHES_AHEAD {
+        while parsing.0.len() < BATCHES_AHEAD {
             let (Some(rows), parse) = (cut().transpose(), parse.clone()) else { break };
             match rows {
-                Ok(rows) => parsing.push_back(thread::spawn(move || parse(rows))),
+                Ok(rows) => parsing.0.push_back(thread::spawn(move || parse(rows))),
                 Err(error) => return Some(Err(error)),
             }
         }
-        Some(parsing.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        parsing.join_first()
     })
 }
 

@@ -10,17 +10,18 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, IntervalUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, IntervalUnit, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::type_name;
 use ballpark_storage::{LogicalType, convert, disguise_of, stored_type, undictionary, widens};
 
 use super::calendar::Calendar;
+use super::notation::{Decimals, Notation};
 use super::values;
-use crate::options::Source;
+use crate::options::{FileColumn, TextOptions};
 use crate::reading::{Column, Origin};
 
 pub const UUID: DataType = DataType::FixedSizeBinary(16);
@@ -35,7 +36,7 @@ pub struct Leaf {
     disguise: Option<String>,
     /// Which field of the struct, at each level.
     path: Vec<usize>,
-    /// As in [`Source`].
+    /// As in [`FileColumn`].
     outermost: usize,
 }
 
@@ -93,7 +94,7 @@ fn disguise_in(field: &Field) -> Option<&str> {
 }
 
 impl Leaf {
-    pub(crate) fn source(&self) -> Source<'_> {
+    pub(crate) fn source(&self) -> FileColumn<'_> {
         (&self.name, self.outermost)
     }
 
@@ -107,9 +108,20 @@ impl Leaf {
                 None => format!("leave it out with --skip {name}, or convert it with --type {name}=TYPE"),
             };
             Error::user(
-                "bad_schema",
+                Code::BadSchema,
                 format!("column {name:?} is {data_type}, which is not stored; {advice}"),
             )
+        })
+    }
+
+    /// What the column's numbers count, if they are made of its durations or times.
+    pub(crate) fn tick_in(&self, column: &Column) -> Option<&'static str> {
+        let (DataType::Duration(unit) | DataType::Timestamp(unit, _)) = self.data_type else { return None };
+        (column.origin == Origin::Named && column.data_type.is_numeric()).then_some(match unit {
+            TimeUnit::Second => "seconds",
+            TimeUnit::Millisecond => "milliseconds",
+            TimeUnit::Microsecond => "microseconds",
+            TimeUnit::Nanosecond => "nanoseconds",
         })
     }
 
@@ -127,10 +139,16 @@ impl Leaf {
         let message = format!(
             "column {name:?} is {from}, but the table's is {to}; convert it with --type '{name}={to}'"
         );
-        Err(Error::user("schema_mismatch", message))
+        Err(Error::user(Code::SchemaMismatch, message))
     }
 
-    pub fn read(&self, root: &ArrayRef, column: &Column, calendar: Calendar) -> Result<ArrayRef> {
+    pub fn read(
+        &self,
+        root: &ArrayRef,
+        column: &Column,
+        calendar: Calendar,
+        flags: &TextOptions,
+    ) -> Result<ArrayRef> {
         let mut values = root.clone();
         for &at in &self.path {
             let field = values.as_struct().column(at);
@@ -145,7 +163,7 @@ impl Leaf {
         }
         let values = plain(&calendar.to_gregorian(values, column)?)?;
         let converted = match column.origin {
-            Origin::Named => convert_as_named(&values, column),
+            Origin::Named => convert_as_named(&values, column, flags),
             _ => convert(&values, &column.data_type).map_err(|error| match column.data_type {
                 DataType::Timestamp(..) => {
                     Error { message: format!("{error}, with --type {}=TIMESTAMP", column.name), ..error }
@@ -174,10 +192,10 @@ fn renamed(values: ArrayData, to: &DataType) -> Result<ArrayData> {
 }
 
 /// Floats, decimals and times may be rounded. An integer must be whole.
-fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
+fn convert_as_named(values: &ArrayRef, column: &Column, flags: &TextOptions) -> Result<ArrayRef> {
     let strictly = |values: &ArrayRef, to| {
         let options = CastOptions { safe: false, ..CastOptions::default() };
-        cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
+        cast_with_options(values, to, &options).map_err(|error| Error::user(Code::BadValue, error))
     };
     let to = &column.data_type;
     if values.data_type().is_null() {
@@ -198,26 +216,32 @@ fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
         if *to == DataType::Utf8View {
             return Ok(texts);
         }
-        // These texts are plain, whichever notation the text files of the same load have.
-        let plain = Column { notation: Default::default(), ..column.clone() };
-        let parsed = values::parse(texts.as_string_view().iter(), &plain);
-        return parsed.map_err(|misfit| misfit.error(column));
+        // What the text files of the same load have shown says nothing of these texts. Only a flag does.
+        let notation = Notation {
+            decimals: flags.decimal.filter(|_| !is_spelled).map_or(Decimals::Plain, Decimals::Known),
+            percent: flags.percent,
+            dates: flags.dates,
+            has_short_years: flags.dates.is_some(),
+            ..Notation::default()
+        };
+        let column = &Column { notation, ..column.clone() };
+        return values::parse(texts.as_string_view().iter(), column).map_err(|misfit| misfit.error(column));
     }
     let converted = convert(values, to).or_else(|_| convert(&strictly(values, to)?, to))?;
     if to.is_integer() && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0 {
-        return Err(Error::user("bad_value", "a value is not a whole number"));
+        return Err(Error::user(Code::BadValue, "a value is not a whole number"));
     }
     if *to == DataType::Boolean
         && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0
     {
-        return Err(Error::user("bad_value", "a value is neither 0 nor 1"));
+        return Err(Error::user(Code::BadValue, "a value is neither 0 nor 1"));
     }
     let infinities = |floats: &ArrayRef| -> Result<usize> {
         let doubles = cast(floats, &DataType::Float64)?;
         Ok(doubles.as_primitive::<Float64Type>().iter().flatten().filter(|it| it.is_infinite()).count())
     };
     if to.is_floating() && values.data_type().is_floating() && infinities(&converted)? > infinities(values)? {
-        return Err(Error::user("bad_value", format!("a value is too large for {}", type_name(to))));
+        return Err(Error::user(Code::BadValue, format!("a value is too large for {}", type_name(to))));
     }
     Ok(converted)
 }
@@ -241,6 +265,7 @@ pub fn logical_type(data_type: &DataType) -> Option<LogicalType> {
         DataType::Dictionary(_, values) => logical_type(values),
         DataType::Time32(_) | DataType::Time64(_) => Some(LogicalType::Time),
         &UUID => Some(LogicalType::Uuid),
+        DataType::Timestamp(_, Some(_)) => Some(LogicalType::Instant),
         other => other.is_nested().then_some(LogicalType::Json),
     }
 }
@@ -263,7 +288,7 @@ fn json(values: &ArrayRef) -> Result<ArrayRef> {
     // An encoder looks at all the items that its lists were cut from.
     let values = &take(values, &UInt32Array::from_iter_values(0..values.len() as u32), None)?;
     let mut encoder =
-        make_encoder(&field, values, &options).map_err(|error| Error::user("bad_value", error))?;
+        make_encoder(&field, values, &options).map_err(|error| Error::user(Code::BadValue, error))?;
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), Vec::new());
     for row in 0..values.len() {
         text.clear();

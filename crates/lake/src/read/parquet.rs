@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::filter;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use arrow::error::ArrowError;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_memory::{compact, rows_within};
 use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
@@ -82,6 +82,13 @@ impl ParquetFile {
             && self.fields.iter().any(|it| it.data_type().is_null())
     }
 
+    /// How many columns it stores, and the bytes that its footer says they unpack to.
+    pub fn size(&self) -> (usize, u64) {
+        let chunks = self.footer.metadata().row_groups().iter().flat_map(RowGroupMetaData::columns);
+        let bytes = chunks.map(|chunk| chunk.uncompressed_size() as u64).fold(0, u64::saturating_add);
+        (self.footer.parquet_schema().num_columns(), bytes)
+    }
+
     /// Each with the index of its top-level field.
     pub fn leaves(&self, reading: &Reading) -> Result<Vec<(Leaf, usize)>> {
         let (keeps_whole, mut all) = (|name: &str| reading.keeps_whole(name), Vec::new());
@@ -137,7 +144,7 @@ impl ParquetFile {
             if times.iter().any(|time| time.to_nanos() != time.to_micros().wrapping_mul(1000)) {
                 let advice = format!("give --type {name}=TIMESTAMP to drop what is finer than a microsecond");
                 return Err(Error::user(
-                    "bad_value",
+                    Code::BadValue,
                     format!("row {row}: column {name:?}: a time has nanoseconds; {advice}"),
                 ));
             }
@@ -471,7 +478,15 @@ impl Batches {
         let columns = self.bound.iter().map(|(leaf, root, at)| {
             let nth = self.roots.partition_point(|other| other < root);
             let column = &self.assembly.reading.columns[*at];
-            Ok((*at, compact(&leaf.read(&roots[nth], column, self.calendars[nth])?)))
+            Ok((
+                *at,
+                compact(&leaf.read(
+                    &roots[nth],
+                    column,
+                    self.calendars[nth],
+                    &self.assembly.reading.options.text,
+                )?),
+            ))
         });
         self.assembly.rows(columns.collect::<Result<_>>()?, roots[0].len())
     }

@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 
-use super::csv::RecordReader;
+use super::csv::{Input, RecordReader};
+use super::debezium::Debezium;
 use super::encoding::as_utf8;
 use super::gzip;
 use super::json::ObjectCutter;
 use super::parquet::ParquetFile;
+use super::{MOST_UNPACKED_BYTES, workbook};
 use crate::object::Object;
 use crate::{File, Format, Reading, bad_file};
 
@@ -20,7 +22,7 @@ pub const NOT_UTF8: &str = "it is not UTF-8 text, or not in the encoding that wa
 const OTHER_KINDS: [(&[u8], &str); 10] = [
     (b"Obj\x01", "Avro"),
     (b"ARROW1", "Arrow IPC"),
-    (b"PK\x03\x04", "a zip archive or a spreadsheet"),
+    (workbook::ZIP_MAGIC, "a zip archive or a spreadsheet"),
     (b"BZh9", "compressed with bzip2"),
     (b"\xfd7zXZ", "compressed with xz"),
     (b"SQLite format", "a database"),
@@ -29,6 +31,9 @@ const OTHER_KINDS: [(&[u8], &str); 10] = [
     (b"<!doctype", "HTML"),
     (b"<html", "HTML"),
 ];
+
+/// As many as `SELECT *` can give. Surveying a file takes time by the square of their number.
+const MOST_UPLOADED_COLUMNS: usize = 2_500;
 
 pub type Text = BufReader<Box<dyn Read + Send>>;
 
@@ -41,6 +46,37 @@ pub enum Opened {
 }
 
 pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Opened> {
+    let opened = open_by_content(file, object, reading)?;
+    if reading.options.is_upload {
+        require_small(&opened, object, reading)?;
+    }
+    Ok(opened)
+}
+
+fn require_small(opened: &Opened, object: &Arc<Object>, reading: &Reading) -> Result<()> {
+    let text_bytes = || -> Result<u64> {
+        let mut text = unpacked(object, reading)?.0.take(MOST_UNPACKED_BYTES + 1);
+        std::io::copy(&mut text, &mut std::io::sink()).map_err(cut_short)
+    };
+    let (columns, bytes) = match opened {
+        Opened::Parquet(file) => file.size(),
+        Opened::Csv(reader) => (reader.names.len(), text_bytes()?),
+        // JSON has a lower limit of its own on columns.
+        Opened::Json(_) | Opened::Empty => (0, text_bytes()?),
+    };
+    if columns > MOST_UPLOADED_COLUMNS || bytes > MOST_UNPACKED_BYTES {
+        let most = format!("{} MiB and {MOST_UPLOADED_COLUMNS} columns", MOST_UNPACKED_BYTES >> 20);
+        return Err(bad_file(format!("an upload may unpack to {most}; use `ballpark load`")));
+    }
+    Ok(())
+}
+
+fn open_by_content(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Opened> {
+    if start_of(object.reader(0))?.starts_with(workbook::ZIP_MAGIC) {
+        let sheet = Arc::new(workbook::Sheet::read(object.reader(0), &reading.options)?);
+        let reopen = Arc::new(move |_: &Reading| Ok(Input::Sheet(sheet.clone())));
+        return Ok(Opened::Csv(Box::new(RecordReader::new(reopen(reading)?, reading, reopen)?)));
+    }
     let (mut stream, is_packed) = unpacked(object, reading)?;
     let text = &start_of(&mut stream)?;
 
@@ -61,14 +97,19 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
     match format {
         Format::Parquet if is_packed => Err(bad_file("it is Parquet inside gzip or zstd; unpack it first")),
         Format::Parquet => Ok(Opened::Parquet(ParquetFile::open(object, file, reading)?)),
-        Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),
+        Format::Json => Ok(Opened::Json(ObjectCutter::new(rest(), None))),
+        Format::Debezium => {
+            let records = Debezium::new(&reading.options);
+            Ok(Opened::Json(ObjectCutter::new(rest(), Some(records))))
+        }
         Format::Csv if !may_be_nulls && text.trim_ascii().is_empty() && (text.len() as u64) < START_BYTES => {
             Ok(Opened::Empty)
         }
         Format::Csv => {
             let object = object.clone();
-            let reopen = Arc::new(move |reading: &Reading| Ok(buffered(unpacked(&object, reading)?.0)));
-            let reader = RecordReader::new(rest(), reading, reopen)?;
+            let reopen =
+                Arc::new(move |reading: &Reading| Ok(Input::Text(buffered(unpacked(&object, reading)?.0))));
+            let reader = RecordReader::new(Input::Text(rest()), reading, reopen)?;
             let is_word = |name: &str| name.chars().all(|it| it.is_alphanumeric() || it == '_');
             let is_claimed = reading.options.format.is_some() || ["csv", "tsv"].contains(&extension);
             match &reader.names[..] {
@@ -117,7 +158,7 @@ fn format_of(start: &[u8], extension: &str) -> Result<Format> {
         matches!((marks.next(), marks.next()), (Some(b'{'), Some(b'"' | b'}')) | (Some(b'['), Some(b'{')));
     if let Some((_, kind)) = OTHER_KINDS.iter().find(|(magic, _)| start.trim_ascii_start().starts_with(magic))
     {
-        return Err(bad_file(format!("it is {kind}; only Parquet, CSV and JSON can be loaded")));
+        return Err(bad_file(format!("it is {kind}; only Parquet, CSV, JSON and .xlsx can be loaded")));
     }
     Ok(match extension {
         _ if start.starts_with(b"PAR1") => Format::Parquet,

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
 use arrow::compute::kernels::cast_utils::Parser;
 use arrow::datatypes::*;
-use ballpark_error::Error;
-use ballpark_sql::dialect::{AMOUNT_PLACES, outgrows_float};
+use ballpark_error::{Code, Error};
+use ballpark_sql::dialect::outgrows_float;
 use ballpark_sql::type_name;
 
 use super::notation::{Amount, PERCENT, WrittenDate, formula_text};
-use crate::UNFORESEEN;
 use crate::options::DecimalMark;
 use crate::reading::{Column, Origin};
 use crate::survey::{Kind, is_number_or_date};
@@ -70,7 +69,10 @@ impl Misfit {
             ),
             _ => format!("mend it, or give --null {value:?} if it means NULL"),
         };
-        Error::user(UNFORESEEN, format!("column {name:?}: {value:?} does not fit {sql_type}; {advice}"))
+        Error::user(
+            Code::UnforeseenValue,
+            format!("column {name:?}: {value:?} does not fit {sql_type}; {advice}"),
+        )
     }
 }
 
@@ -136,11 +138,14 @@ pub fn parse_some_plain<'a>(
         DataType::Float64 => reader.read::<Float64Type>(values, |value| {
             double(value).filter(|_| may_round || !(is_code(value) || outgrows_double(value)))
         }),
-        DataType::Date32 => {
-            reader.read::<Date32Type>(values, |it| date(it).or_else(|| midnight(it).filter(|_| is_chosen)))
-        }
+        DataType::Date32 => reader.read::<Date32Type>(values, |value| {
+            let unusual = || midnight(value).or_else(|| Some(infinity(value)? * i32::MAX));
+            date(value).or_else(|| unusual().filter(|_| is_chosen))
+        }),
         DataType::Timestamp(..) => reader.read::<TimestampMicrosecondType>(values, |value| {
-            let (micros, rest) = nanoseconds(value)?;
+            let Some((micros, rest)) = nanoseconds(value) else {
+                return infinity(value).filter(|_| is_chosen).map(|sign| i64::from(sign) * i64::MAX);
+            };
             (rest == 0 && !is_finer_than_nanoseconds(value) || may_round).then_some(micros)
         }),
         DataType::Decimal128(digits, scale) => reader.read::<Decimal128Type>(values, |value| {
@@ -238,7 +243,7 @@ impl<'r> PrimitiveReader<'r> {
         let trusts_points = data_type.is_temporal() || notation.has_plain_points();
         let parse = |index, value: &str| {
             let may_be_plain = trusts_points || !value.contains('.') || (self.is_plain)(index);
-            may_be_plain.then(|| parse(value)).flatten().or_else(|| parse(&self.respelled(value)?))
+            may_be_plain.then(|| parse(value)).flatten().or_else(|| parse(&self.respelled(index, value)?))
         };
         let mut numbers = PrimitiveBuilder::<T>::with_capacity(values.size_hint().0);
         for number in parsed(values, parse) {
@@ -248,9 +253,14 @@ impl<'r> PrimitiveReader<'r> {
     }
 
     #[cold]
-    fn respelled(&self, value: &str) -> Option<String> {
+    fn respelled(&self, index: usize, value: &str) -> Option<String> {
         let Column { data_type, notation, .. } = self.column;
-        if data_type.is_temporal() { notation.date(value) } else { notation.number(value) }
+        match (data_type.is_temporal(), (self.is_plain)(index)) {
+            (true, true) => notation.serial(value),
+            (true, false) => notation.date(value),
+            (false, true) => None,
+            (false, false) => notation.number(value),
+        }
     }
 }
 
@@ -276,6 +286,11 @@ fn may_have_lost_digits(number: &str) -> bool {
     exponent
         .parse()
         .is_ok_and(|power: usize| power >= DOUBLE_DIGITS || places > ROUND_PLACES && power > places)
+}
+
+/// The sign of a date or a timestamp that PostgreSQL writes as infinite.
+fn infinity(value: &str) -> Option<i32> {
+    [("infinity", 1), ("-infinity", -1)].into_iter().find_map(|(word, sign)| (word == value).then_some(sign))
 }
 
 /// pandas writes a date in JSON as `2026-01-01T00:00:00.000`.
@@ -304,6 +319,8 @@ fn is_finer_than_nanoseconds(time: &str) -> bool {
 
 /// Of a number: whether a double would lose any of its digits. One with an exponent was a float all along.
 pub fn outgrows_double(number: &str) -> bool {
+    /// No amount has more places than this. A number that does was printed from a double.
+    const AMOUNT_PLACES: usize = 6;
     let nearest = || number.parse::<f64>().unwrap_or(f64::NAN);
     if let Some((mantissa, _)) = number.split_once(['e', 'E']) {
         return mantissa.contains(|digit| ('1'..='9').contains(&digit))

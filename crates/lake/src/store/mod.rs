@@ -4,6 +4,7 @@
 //! from the environment of the process that reads, and are never sent from one process to another.
 
 mod aws;
+mod bucket;
 mod client;
 mod http;
 mod retry;
@@ -12,7 +13,7 @@ use std::io::Read;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use futures::StreamExt;
 use itertools::Itertools;
 use moka::sync::Cache;
@@ -24,6 +25,7 @@ use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
+pub use self::bucket::Bucket;
 use self::http::{Connector, ListingRefused};
 pub(crate) use self::retry::{CONNECTION_RETRIES, is_busy, pauses};
 
@@ -81,7 +83,7 @@ impl Places {
 
 /// `s3://bucket`, and the rest. A key with `..` in it is refused.
 pub(crate) fn split(place: &str) -> Result<(&str, Path)> {
-    let refusal = |why: &str| Error::user("bad_request", format!("{}: {why}", without_secrets(place)));
+    let refusal = |why: &str| Error::user(Code::BadRequest, format!("{}: {why}", without_secrets(place)));
     let Some((scheme, rest)) = place.split_once("://").filter(|_| is_remote(place)) else {
         return Err(refusal("this is not a place in an object store, such as s3://bucket/folder"));
     };
@@ -99,7 +101,7 @@ pub(crate) fn store_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
         LazyLock::new(|| Cache::builder().time_to_live(CLIENT_LIFETIME).build());
     let (bucket, key) = split(place)?;
     let store = STORES.try_get_with_by_ref(bucket, || connect(bucket));
-    Ok((store.map_err(|error| Error::user("bad_store", without_secrets(error)))?, key))
+    Ok((store.map_err(|error| Error::user(Code::BadStore, without_secrets(error)))?, key))
 }
 
 fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
@@ -146,10 +148,10 @@ pub fn upload(place: &str, mut content: impl Read) -> Result<()> {
             "{place} is a folder; name a file in it, such as {}/rows.parquet",
             place.trim_end_matches('/')
         );
-        return Err(Error::user("bad_request", message));
+        return Err(Error::user(Code::BadRequest, message));
     }
     let mut writer = BufWriter::new(store, key);
-    let unreachable = |error| Error::transient("store_unreachable", without_secrets(error));
+    let unreachable = |error| Error::transient(Code::StoreUnreachable, without_secrets(error));
     let mut write = || {
         loop {
             let mut chunk = Vec::new();
@@ -178,12 +180,12 @@ pub(crate) fn failure(error: object_store::Error) -> Error {
     let is_refusal = matches!(error, PermissionDenied { .. } | Unauthenticated { .. })
         || causes(&error).any(|cause| cause.is::<ListingRefused>());
     match error {
-        NotFound { .. } => Error::user("bad_file", "the store has no such object"),
+        NotFound { .. } => Error::user(Code::BadFile, "the store has no such object"),
         Precondition { .. } => changed(),
         _ if is_refusal => {
-            Error::user("bad_store", format!("the store refused; check the credentials ({detail})"))
+            Error::user(Code::BadStore, format!("the store refused; check the credentials ({detail})"))
         }
-        _ => Error::transient("store_unreachable", format!("the store failed ({detail})")),
+        _ => Error::transient(Code::StoreUnreachable, format!("the store failed ({detail})")),
     }
 }
 
@@ -203,13 +205,13 @@ pub(crate) fn if_readable<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 pub(crate) fn changed() -> Error {
-    Error::user("source_changed", "it changed while it was being loaded; load it once it is whole")
+    Error::user(Code::SourceChanged, "it changed while it was being loaded; load it once it is whole")
 }
 
 /// For a file that was there when it was listed.
 pub(crate) fn gone() -> Error {
     Error::user(
-        "source_changed",
+        Code::SourceChanged,
         "there is no such object or file, though it was listed; was it just removed?",
     )
 }

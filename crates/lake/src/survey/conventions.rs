@@ -58,6 +58,9 @@ impl<'a> Conventions<'a> {
         if let Some(seen) = versions.any().filter(|_| is_named_like_a_version(name)) {
             return Ok((DataType::Utf8View, format!("{seen}, which is taken for a version")));
         }
+        if evidence.has_only_digits_as_text() {
+            return Ok((DataType::Utf8View, "its cells are texts".into()));
+        }
         let mark = if let Decimals::Known(mark) = self.decimals(numbers) { mark } else { DecimalMark::Point };
         if !evidence.has(Kind::Text) {
             self.require_one_mark(name, numbers)?;
@@ -126,6 +129,7 @@ impl<'a> Conventions<'a> {
             has_short_offsets: is_named,
             trims: self.options.trim_spaces == Some(true),
             has_formulas: evidence.has_only_formulas(),
+            counts_from_1904: false,
         };
         let read_as = |seen: &Sighting, plain: Option<String>| {
             Some(format!("{:?} is read as {}", seen.value, plain.filter(|plain| *plain != seen.value)?))

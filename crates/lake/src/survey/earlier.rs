@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Seen;
 use super::conventions::Conventions;
-use super::kind::refusal;
+use super::kind::{Kind, refusal};
 use crate::findings::{Finding, Findings};
 use crate::options::DecimalMark;
 use crate::read::notation::may_be_same_unit;
@@ -63,7 +63,15 @@ impl Seen {
             _ if was_untyped || may_be_versions => found.push(Finding::Settled(name.clone())),
             _ => {}
         }
-        if column.data_type.is_numeric() {
+        let ticks = Vec::from_iter(self.leaves.iter().filter_map(|leaf| leaf.tick_in(column)));
+        if let Some(&tick) = ticks.first() {
+            if let Some(other) = ticks.into_iter().chain(earlier.unit_of(&name)).find(|it| *it != tick) {
+                let why = format!("its numbers would be {tick} from one file and {other} from another");
+                return Err(refusal(&name, why, "write all of a table's files in one unit"));
+            }
+            column.notation.unit = tick.into();
+            found.push(Finding::Unit(name, tick.into()));
+        } else if column.data_type.is_numeric() {
             match (earlier.unit_of(&name), evidence.numbers.units.iter().next()) {
                 (Some(had), Some((unit, seen)))
                     if column.origin != Origin::Named && !may_be_same_unit(had, unit) =>
@@ -91,6 +99,7 @@ impl Seen {
         let mut typed = self.leaves.iter().filter(|leaf| !leaf.data_type.is_null());
         typed.all(|leaf| leaf.logical_type.is_none() && matches!(leaf.stored_type(), Ok(DataType::Utf8View)))
             && !self.evidence.has_only_nested()
+            && !self.evidence.has(Kind::TimeOfDay)
             && matches!(conventions.choose(name, &self.evidence), Ok((DataType::Utf8View, _)))
     }
 }

@@ -29,7 +29,10 @@ pub enum Syntax {
     /// Spreadsheets part their fields with semicolons where the comma is the decimal separator.
     SemicolonField,
     JsonString,
-    JsonLiteral,
+    /// A value that has a type, and is in the plain spelling: anything of JSON or of a sheet that is no text.
+    Literal,
+    TextCell,
+    TimeCell,
 }
 
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub struct Evidence {
     pub dates: Dates,
     pub spaces: Spaces,
     pub versions: Versions,
+    /// How many whole numbers a sheet has as texts, as it does postcodes and ids.
+    digits_in_text_cells: u64,
     nulls: BTreeMap<&'static str, Sighting>,
     /// Strings of JSON with nothing in them.
     blank: Sighting,
@@ -194,6 +199,10 @@ impl Evidence {
         self.common.kinds.get(&Kind::Text).is_some_and(|texts| texts.count == self.formulas)
     }
 
+    pub fn has_only_digits_as_text(&self) -> bool {
+        self.digits_in_text_cells > 0 && self.digits_in_text_cells == self.count()
+    }
+
     pub fn text_limits(&self) -> Option<TextLimits> {
         self.tally(DecimalMark::Point).text_limits()
     }
@@ -202,19 +211,23 @@ impl Evidence {
         let text = written.text.trim_ascii();
         let value = Value { text, ..written };
         self.numbers.has_semicolons |= syntax == Syntax::SemicolonField;
-        self.numbers.has_other_delimiters |= syntax == Syntax::Field && value.place.is_some();
+        self.numbers.has_other_delimiters |=
+            matches!(syntax, Syntax::Field | Syntax::TextCell) && value.place.is_some();
         if text.is_empty() && syntax == Syntax::JsonString {
             self.blank.add(value);
         }
         if text.is_empty() || options.nulls.iter().any(|null| null == text) {
             return;
         }
-        let is_list = syntax == Syntax::JsonLiteral && text.starts_with('[');
+        let is_list = syntax == Syntax::Literal && text.starts_with('[');
         self.has_lists |= is_list;
-        let is_object = syntax == Syntax::JsonLiteral && text.starts_with('{');
+        let is_object = syntax == Syntax::Literal && text.starts_with('{');
         self.has_objects |= is_object;
         self.has_other_values |= !is_list && !is_object;
-        let kind = Kind::of(text);
+        let kind = if syntax == Syntax::TimeCell { Kind::TimeOfDay } else { Kind::of(text) };
+        if syntax == Syntax::TextCell && text.bytes().all(|byte| byte.is_ascii_digit()) {
+            self.digits_in_text_cells += 1;
+        }
         if kind.is_number() {
             return self.add_plain_number(kind, value, syntax);
         } else if kind != Kind::Text {
@@ -240,15 +253,15 @@ impl Evidence {
     fn add_plain_number(&mut self, kind: Kind, value: Value, syntax: Syntax) {
         let (numbers, text) = (&mut self.numbers, value.text);
         numbers.note_size(text);
-        numbers.thousands.add(text);
+        if syntax != Syntax::Literal {
+            numbers.thousands.add(text);
+        }
         if syntax == Syntax::JsonString {
             self.versions.add_quoted(kind, value);
-        } else if syntax != Syntax::JsonLiteral && value.place.is_some() {
+        } else if syntax != Syntax::Literal && value.place.is_some() {
             self.versions.unquoted.add(kind, value);
         }
-        if kind == Kind::Integer
-            || syntax == Syntax::JsonLiteral
-            || kind != Kind::Fraction && !text.contains('.')
+        if kind == Kind::Integer || syntax == Syntax::Literal || kind != Kind::Fraction && !text.contains('.')
         {
             return self.common.add(kind, text, value);
         }
@@ -341,6 +354,7 @@ impl Evidence {
             dates,
             spaces,
             versions,
+            digits_in_text_cells,
             nulls,
             blank,
             formulas,
@@ -377,6 +391,7 @@ impl Evidence {
         dates.maybe_spans.merge(&later.dates.maybe_spans);
         spaces.merge(&later.spaces);
         versions.merge(&later.versions);
+        *digits_in_text_cells += later.digits_in_text_cells;
         merge_each(nulls, &later.nulls);
         blank.merge(&later.blank);
     }

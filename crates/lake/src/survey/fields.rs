@@ -4,7 +4,7 @@
 //! command that picked them by those numbers must do the same when it is run again. Nothing records where a table's names came
 //! from, so each reading is tried against the table, the flags and the number of fields.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use itertools::Itertools;
 
 use super::Depth;
@@ -60,7 +60,7 @@ pub fn names(reading: &Reading, files: &[&File]) -> Result<Vec<String>> {
         Ok(Vec::new())
     } else if numbers_fit && (numbers_made_it || !order_fits || counts_from_one || leading > 1) {
         let message = "the flags may mean the table's columns, or the fields counted from column0; give the file a header";
-        Err(Error::user("schema_mismatch", message))
+        Err(Error::user(Code::SchemaMismatch, message))
     } else {
         Ok(in_order)
     }

@@ -4,7 +4,7 @@
 //! another type, or refused. These checks decide nothing: they only call for a survey of every row, which does.
 
 use arrow::datatypes::DataType;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,7 +12,6 @@ use super::evidence::{Evidence, Thousands, is_open_span, is_usual_null};
 use super::kind::{Kind, TextLimits, Value, is_number_or_date};
 use super::versions::Versions;
 use super::wider;
-use crate::SAMPLE_IN_DOUBT;
 use crate::read::nested::Leaf;
 use crate::read::notation::Decimals;
 use crate::reading::{Column, Origin};
@@ -30,7 +29,7 @@ pub struct Guess {
     padded_labels: Option<Vec<u64>>,
     /// Present if quoted values might prove its numbers to be versions or codes.
     versions: Option<Versions>,
-    /// Present if only habit says that its `1.250` is a fraction.
+    /// Present if only habit would say that a `1.250` in it is a fraction.
     thousands: Option<Thousands>,
 }
 
@@ -40,7 +39,7 @@ impl Guess {
             (column.data_type == DataType::Utf8View, column.origin == Origin::Guessed);
         let (is_numeric, numbers) = (column.data_type.is_numeric(), &evidence.numbers);
         let is_plain = is_numeric && numbers.rewritten.count == 0;
-        let is_by_habit = column.notation.decimals == Decimals::Plain && numbers.plain_either.count > 0;
+        let is_by_habit = column.notation.decimals == Decimals::Plain && !column.data_type.is_integer();
         Self {
             has_chosen_type: is_new && column.origin != Origin::Named,
             text: evidence.text_limits().filter(|_| is_text && is_guessed),
@@ -58,7 +57,9 @@ impl Column {
             widest.as_ref() == Some(&self.data_type) && leaf.logical_type == self.logical_type
         };
         let is_foreseen = !self.guess.has_chosen_type || leaf.data_type.is_null() || is_covered();
-        if is_foreseen { Ok(()) } else { Err(self.doubt(&leaf.data_type.to_string())) }
+        let unit = &self.notation.unit;
+        let has_other_unit = !unit.is_empty() && leaf.tick_in(self).is_some_and(|tick| tick != unit);
+        if is_foreseen && !has_other_unit { Ok(()) } else { Err(self.doubt(&leaf.data_type.to_string())) }
     }
 
     /// For the values of a batch of CSV or JSON.
@@ -95,8 +96,13 @@ impl Column {
         {
             return Err(self.doubt(text));
         }
+        Ok(())
+    }
+
+    /// For fields of CSV, and strings of JSON.
+    pub(crate) fn check_thousands<'a>(&self, texts: impl Iterator<Item = &'a str>) -> Result<()> {
         let Some(mut thousands) = self.guess.thousands else { return Ok(()) };
-        for text in values.filter(is_value) {
+        for text in texts.map(str::trim_ascii).filter(|text| !self.nulls.iter().any(|it| it == text)) {
             thousands.add(text);
             if thousands.are_likely() {
                 return Err(self.doubt(text));
@@ -132,6 +138,6 @@ impl Column {
             self.name,
             format!("{value:.60}")
         );
-        Error::user(SAMPLE_IN_DOUBT, message)
+        Error::user(Code::SampleInDoubt, message)
     }
 }

@@ -30,6 +30,8 @@ pub enum Kind {
     Date,
     Time,
     ZonedTime,
+    /// Only a cell of a sheet says that it is one. No text is taken for one.
+    TimeOfDay,
     Boolean,
     /// How PostgreSQL writes true and false.
     LetterT,
@@ -90,7 +92,7 @@ pub fn is_number_or_date(value: &str) -> bool {
 }
 
 pub fn refusal(column: &str, why: impl std::fmt::Display, advice: impl std::fmt::Display) -> Error {
-    Error::user("bad_value", format!("column {column:?}: {why}; {advice}"))
+    Error::user(ballpark_error::Code::BadValue, format!("column {column:?}: {why}; {advice}"))
 }
 
 /// A value as the file has it.
@@ -221,6 +223,16 @@ impl Tally {
 
         if total == 0 {
             return text("no row that was looked at has a value".into());
+        } else if all_are(&[TimeOfDay]) {
+            return text("times of day".into());
+        } else if any(&[TimeOfDay]).is_some() {
+            let (_, odd) =
+                self.kinds.iter().find(|(kind, _)| **kind != TimeOfDay).expect("not all are alike");
+            let advice = format!(
+                "give --type {name}=TIME if that is one too, --null {:?} if it means NULL, or --type {name}=VARCHAR",
+                odd.value
+            );
+            return Err(refusal(name, format!("it has times of day, but {odd}"), advice));
         } else if let Some(code) = any(&[Code]).filter(|_| 2 * count(&TIMES) < total) {
             let why = format!("{code}, which would not be the same as a number");
             let is_mostly_fractions = 2 * count(&[Fraction, LongFraction]) > total;
@@ -271,6 +283,9 @@ impl Tally {
             "give --null {:?} if that means NULL, or --type {name}=VARCHAR to keep it as text{units}",
             odd.value
         );
-        Err(Error::user("bad_value", format!("column {name:?} is {words}, but {odd}; {advice}")))
+        Err(Error::user(
+            ballpark_error::Code::BadValue,
+            format!("column {name:?} is {words}, but {odd}; {advice}"),
+        ))
     }
 }

@@ -1,6 +1,6 @@
 //! What one file shows of its columns.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use ballpark_error::Result;
 use indexmap::{IndexMap, IndexSet};
@@ -9,17 +9,21 @@ use super::Depth;
 use super::evidence::{Evidence, Syntax};
 use super::kind::{Kind, Value, is_number_or_date};
 use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
-use crate::options::{Source, Treatment};
+use crate::options::{FileColumn, Treatment};
 use crate::read::csv::empty_rows_error;
+use crate::read::debezium::DeclaredType;
 use crate::read::guarded;
 use crate::read::json::Flattened;
 use crate::read::nested::Leaf;
 use crate::read::sniff::{self, Opened};
+use crate::read::workbook::CellKind;
 use crate::reading::find;
 use crate::{File, Reading, bad_file};
 
 pub struct Look {
     pub shape: Shape,
+    /// By the schemas in Debezium's records.
+    pub declared_types: HashMap<String, DeclaredType>,
     /// For each column of text, by its name in the file.
     pub evidence: IndexMap<String, Evidence>,
     /// The fields of JSON that were `{}` in some row.
@@ -37,7 +41,7 @@ pub struct Look {
     pub lacks_rows: bool,
     /// Whether the file has nothing more to show.
     pub is_whole: bool,
-    /// For the columns of JSON, as in [`Source`].
+    /// For the columns of JSON, as in [`FileColumn`].
     outermost: IndexMap<String, usize>,
 }
 
@@ -51,7 +55,7 @@ pub enum Shape {
 
 impl Look {
     /// Of the file's columns.
-    pub fn names(&self) -> Vec<Source<'_>> {
+    pub fn names(&self) -> Vec<FileColumn<'_>> {
         match &self.shape {
             Shape::Parquet(leaves) => leaves.iter().map(|(leaf, _)| leaf.source()).collect(),
             Shape::Csv(names) => names.iter().map(|name| (name, name.len())).collect(),
@@ -78,12 +82,12 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             let Some((text, syntax)) = value else { continue };
             let value = Value { text, place: Some((row, short_name)) };
             evidence.add(value, syntax, &reading.options);
-            if is_quoted {
+            if is_quoted || syntax == Syntax::TextCell {
                 evidence.versions.add_quoted(Kind::of(text), value);
             }
         }
     };
-    let (mut empty_objects, mut has_escapes) = (IndexSet::new(), false);
+    let (mut empty_objects, mut has_escapes, mut declared_types) = (IndexSet::new(), false, HashMap::new());
     let (mut has_empty_rows, mut trims_unasked, mut notes) = (false, false, Vec::new());
     let (mut about_totals, mut has_rows, mut is_whole, mut outermost) = (None, false, true, IndexMap::new());
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
@@ -101,7 +105,15 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                 has_rows |= records.len() > 0;
                 has_empty_rows |= records.had_empty_rows && reading.options.text.empty_rows.is_none();
                 for (field, name) in reader.names.iter().enumerate() {
-                    let mut values = records.column(field).map(|value| Some((value?, syntax)));
+                    let mut values = records.column(field).enumerate().map(|(row, value)| {
+                        let syntax = match records.kind(row, field) {
+                            None => syntax,
+                            Some(CellKind::Text) => Syntax::TextCell,
+                            Some(CellKind::TimeOfDay) => Syntax::TimeCell,
+                            Some(CellKind::Number | CellKind::Date | CellKind::Boolean) => Syntax::Literal,
+                        };
+                        Some((value?, syntax))
+                    });
                     note(name, records.first_row, records.string_fields.contains(&field), &mut values);
                 }
                 if depth == Depth::Sample {
@@ -110,8 +122,10 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
             }
             // A database writes a row of NULLs as a sheet writes an empty row, but it writes no title and no totals.
             let flags = &reading.options.text;
-            let is_sheet =
-                reader.title.is_some() || flags.skip_lines > Some(0) || flags.totals == Some(Treatment::Skip);
+            let is_sheet = reader.is_sheet()
+                || reader.title.is_some()
+                || flags.skip_lines > Some(0)
+                || flags.totals == Some(Treatment::Skip);
             if has_empty_rows && !is_sheet {
                 return Err(empty_rows_error());
             }
@@ -138,7 +152,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
         Opened::Json(mut reader) => {
             while let Some(objects) = reader.next_batch()? {
                 has_rows = true;
-                let Flattened { cells: columns, outermost: lengths, empty } =
+                let Flattened { cells: columns, outermost: lengths, empty, .. } =
                     objects.cells(&|name| reading.keeps_whole(name))?;
                 empty_objects.extend(empty);
                 if objects.first_row == 1
@@ -154,7 +168,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                     }
                     let mut values = cells.iter().map(|cell| {
                         cell.as_ref().map(|it| {
-                            (&*it.text, if it.is_string { Syntax::JsonString } else { Syntax::JsonLiteral })
+                            (&*it.text, if it.is_string { Syntax::JsonString } else { Syntax::Literal })
                         })
                     });
                     note(&name, objects.first_row, false, &mut values);
@@ -164,12 +178,14 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
                 }
             }
             is_whole = reader.has_ended()?;
+            declared_types = reader.into_declared_types();
             Ok(Shape::Json)
         }
     })?;
     let lacks_rows = !has_rows;
     Ok(Look {
         shape,
+        declared_types,
         evidence,
         empty_objects,
         has_empty_rows,

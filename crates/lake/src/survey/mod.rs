@@ -2,7 +2,7 @@
 //!
 //! A column's type is the one that the user names, or else the table's, or else the widest that the files declare, or
 //! else a guess from its text. Only some files and rows are looked at. A later value that does not fit is an error with
-//! the code [`UNFORESEEN`](crate::UNFORESEEN), and never a loss. One that fits, but casts doubt on a [`guess`], has all looked at.
+//! the code [`Code::UnforeseenValue`], and never a loss. One that fits, but casts doubt on a [`guess`], has all looked at.
 
 mod conventions;
 mod earlier;
@@ -19,9 +19,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use arrow::util::display::array_value_to_string;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::type_name;
-use ballpark_storage::LogicalType;
+use ballpark_storage::{ColumnDefault, LogicalType};
 use indexmap::IndexMap;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -37,11 +37,12 @@ pub(crate) use self::names::is_named_like_a_column;
 use crate::findings::{Finding, Findings};
 use crate::list::{Declared, partitions_of};
 use crate::options::{Treatment, covers, is_inside};
+use crate::read::debezium::DeclaredType;
 use crate::read::nested::{Leaf, is_uuid, leaves};
 use crate::read::parquet;
 use crate::read::values::{self, TIMESTAMP};
 use crate::reading::{Column, Origin, Stage, find, unpadded};
-use crate::{File, Listing, NO_ROWS, Options, Reading, SAMPLE_IN_DOUBT, bad_file};
+use crate::{File, Listing, Options, Reading, bad_file};
 
 const SAMPLED_FILES: usize = 64;
 /// The files of one source are alike, so more notes than this would only repeat these.
@@ -74,6 +75,8 @@ pub struct Survey {
 struct Seen {
     is_stored: bool,
     leaves: Vec<Leaf>,
+    /// By a file of text that has a schema.
+    declared_type: Option<DeclaredType>,
     evidence: Evidence,
     is_in_folders: bool,
 }
@@ -89,7 +92,7 @@ pub fn survey(
     // Each row that is left out must be named, so all must be seen.
     let depth = if options.text.totals == Some(Treatment::Skip) { Depth::Whole } else { depth };
     match survey_to(listing, files, options, table, depth) {
-        Err(error) if error.code == SAMPLE_IN_DOUBT => {
+        Err(error) if error.code == Code::SampleInDoubt => {
             survey_to(listing, files, options, table, Depth::Whole)
         }
         outcome => outcome,
@@ -106,6 +109,7 @@ fn survey_to(
     let known = table.iter().flat_map(|table| table.fields()).map(|field| Column {
         name: field.name().clone(),
         logical_type: LogicalType::of(field),
+        default: ColumnDefault::of(field),
         data_type: field.data_type().clone(),
         origin: match field.data_type().is_string()
             && options.earlier.has_open(Finding::Untyped, field.name())
@@ -121,9 +125,10 @@ fn survey_to(
     let (stored, declared) = (columns.len(), listing.declared.clone());
     let stage = if depth == Depth::Whole { Stage::Surveying } else { Stage::Sampled };
     let mut reading = Reading {
+        backed_up: None,
         columns,
         stored,
-        options: options.clone(),
+        options: options.with_columns_of_changes(),
         declared,
         field_names: Vec::new(),
         stage,
@@ -137,7 +142,7 @@ fn survey_to(
     let mut looks: Vec<Look> = looks.into_iter().try_collect()?;
     let is_whole = sample.len() == files.len() && looks.iter().all(|look| look.is_whole);
     let lacks_rows = !looks.is_empty() && looks.iter().all(|look| look.lacks_rows);
-    let too_little = || Err(Error::user(SAMPLE_IN_DOUBT, "the rows that were looked at show too little"));
+    let too_little = || Err(Error::user(Code::SampleInDoubt, "the rows that were looked at show too little"));
     if lacks_rows && !is_whole {
         return too_little();
     }
@@ -149,14 +154,15 @@ fn survey_to(
     }
     let options = &reading.options.clone();
     let seen = gather(&mut looks, files, &reading)?;
-    let is_undeclared = |column: &&Column| find(seen.keys(), &column.name).is_none();
+    let is_undeclared =
+        |column: &&Column| column.default.is_none() && find(seen.keys(), &column.name).is_none();
     if let Some(column) = reading.columns.iter().find(is_undeclared)
         && listing.is_table()
         && !options.merge_schema
     {
         let advice = "give --merge-schema to leave it NULL";
         let message = format!("the table's column {:?} is missing from the source; {advice}", column.name);
-        return Err(Error::user("schema_mismatch", message));
+        return Err(Error::user(Code::SchemaMismatch, message));
     }
 
     let about_totals = looks.iter().filter_map(|look| look.about_totals.clone());
@@ -191,7 +197,7 @@ fn survey_to(
         if at.is_some() && !seen.is_stored {
             let message =
                 format!("the table has a column {name:?}, so it cannot be left out and filtered on");
-            return Err(Error::user("schema_mismatch", message));
+            return Err(Error::user(Code::SchemaMismatch, message));
         }
         let (mut column, remark) =
             seen.settle(name, at.map(|at| &reading.columns[at]), options, &conventions)?;
@@ -229,6 +235,15 @@ fn survey_to(
                 Guess::new(&column, &seen.evidence, is_chosen, may_be_versions),
             ));
         }
+        if column.origin == Origin::Guessed
+            && seen.evidence.has_only_digits_as_text()
+            && !seen.evidence.has(Kind::Code)
+        {
+            let advice = format!("for amounts, make them numbers in the sheet, or give --type {name}=BIGINT");
+            survey
+                .notes
+                .push(format!("The digits of {name} are in cells of text, and stay texts; {advice}."));
+        }
         let field = column.field();
         if seen.is_stored && (at.is_none() || !remark.is_empty()) {
             survey.remarks.push((field.clone(), remark));
@@ -261,7 +276,7 @@ fn survey_to(
         };
         bound.map_err(|error| error.during(file.name()))?;
     }
-    reading.filter()?;
+    reading.require_sound_filter()?;
     survey.findings.0.extend(earlier::notations(&reading.columns));
     guesses.into_iter().for_each(|(at, guess)| reading.columns[at].guess = guess);
     let numbers = || seen.values().map(|seen| &seen.evidence.numbers);
@@ -283,10 +298,8 @@ fn require_content(listing: &Listing, files: &[&File], looks: &[Look], has_colum
     let is_void =
         |look: &Look| is_empty(look) || matches!(look.shape, Shape::Json) && look.lacks_rows && !has_columns;
     match files.first().filter(|_| looks.iter().all(is_void)) {
-        Some(file) => {
-            Err(Error::user(NO_ROWS, "the file is empty, so there are no columns to load")
-                .during(file.name()))
-        }
+        Some(file) => Err(Error::user(Code::NoRows, "the file is empty, so there are no columns to load")
+            .during(file.name())),
         None => Ok(()),
     }
 }
@@ -348,7 +361,10 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
             }
         }
         for (name, evidence) in look.evidence.drain(..) {
-            by_source.entry(name).or_default().evidence.merge(evidence);
+            let declared_type = look.declared_types.remove(&name);
+            let seen = by_source.entry(name).or_default();
+            seen.declared_type = declared_type.or(seen.declared_type.take());
+            seen.evidence.merge(evidence);
         }
     }
     for (name, value) in files.iter().flat_map(|file| &file.constants).unique() {
@@ -387,6 +403,7 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
         all.is_stored |= options.keeps(&source);
         all.is_in_folders |= seen.is_in_folders;
         all.leaves.extend(seen.leaves);
+        all.declared_type = seen.declared_type.or(all.declared_type.take());
         all.evidence.merge(seen.evidence);
     }
     // A field of JSON may first appear far into a file, and naming its type is how to provide for it.
@@ -401,7 +418,7 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
         let is_in_it = is_inside(whole, &options.renamed(skipped));
         if is_json && is_in_it && !sources.iter().any(|name| covers(skipped, name)) {
             let message = format!("{whole:?} is stored whole, so {skipped:?} cannot be left out of it");
-            return Err(Error::user("unknown_column", message));
+            return Err(Error::user(Code::UnknownColumn, message));
         }
     }
     if !looks.is_empty() {
@@ -464,7 +481,7 @@ fn require_known<'a>(
         Some(unknown) => {
             let message =
                 format!("a flag names the column {unknown:?}, but there are only {}", names.join(", "));
-            Err(Error::user("unknown_column", message))
+            Err(Error::user(Code::UnknownColumn, message))
         }
     }
 }
@@ -484,11 +501,11 @@ impl Seen {
                     "the table's column {name:?} is {}; --type cannot change that",
                     type_name(&known.data_type)
                 );
-                return Err(Error::user("schema_mismatch", message));
+                return Err(Error::user(Code::SchemaMismatch, message));
             }
             (Some(named), _) => (named.clone(), Origin::Named, "as --type says".into()),
             (None, Some(known)) => (known.data_type.clone(), Origin::Given, String::new()),
-            (None, None) => match self.widest(name)? {
+            (None, None) => match self.widest(name)?.or(self.declared_type.clone().map(|it| it.0)) {
                 Some(declared) => (declared, Origin::Given, String::new()),
                 None => conventions
                     .choose(name, &self.evidence)
@@ -497,13 +514,24 @@ impl Seen {
         };
         let (notation, about_notation) =
             conventions.notation(name, &self.evidence, &data_type, origin == Origin::Named)?;
-        let (nulls, about_nulls) = match self.evidence.usual_nulls() {
-            Some(usual) if data_type != DataType::Utf8View => usual,
-            _ => (options.nulls.clone(), String::new()),
-        };
         let is = |test: fn(&DataType) -> bool| self.leaves.iter().any(|leaf| test(&leaf.data_type));
         let has_zones =
             self.evidence.has(Kind::ZonedTime) || is(|it| matches!(it, DataType::Timestamp(_, Some(_))));
+        let logical_type = match known {
+            Some(known) => known.logical_type,
+            None if has_zones && data_type == TIMESTAMP && options.type_of(name).is_none() => {
+                Some(LogicalType::Instant)
+            }
+            None => self
+                .logical_type(name, options)
+                .filter(|it| *it != LogicalType::Instant || data_type == TIMESTAMP),
+        };
+        let (nulls, about_nulls) = match self.evidence.usual_nulls() {
+            Some(usual) if data_type != DataType::Utf8View || logical_type == Some(LogicalType::Time) => {
+                usual
+            }
+            _ => (options.nulls.clone(), String::new()),
+        };
         let remarks = [
             (self.is_in_folders && known.is_none() && self.leaves.is_empty(), "from the names of folders"),
             (true, &why),
@@ -516,18 +544,19 @@ impl Seen {
         ];
         let remark =
             remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");
-        let logical_type = match known {
-            Some(known) => known.logical_type,
-            None if has_zones && data_type == TIMESTAMP && options.type_of(name).is_none() => {
-                Some(LogicalType::Instant)
-            }
-            None => self
-                .logical_type(name, options)
-                .filter(|it| *it != LogicalType::Instant || data_type == TIMESTAMP),
-        };
         let name = known.map_or(name, |known| &known.name).into();
+        let default = known.and_then(|known| known.default.clone());
         Ok((
-            Column { name, data_type, logical_type, origin, nulls, notation, guess: Guess::default() },
+            Column {
+                name,
+                data_type,
+                logical_type,
+                default,
+                origin,
+                nulls,
+                notation,
+                guess: Guess::default(),
+            },
             remark,
         ))
     }
@@ -537,9 +566,13 @@ impl Seen {
         if options.type_of(name).is_some() {
             return options.logical_type_of(name);
         }
+        if let Some((_, declared)) = self.declared_type {
+            return declared;
+        }
         let typed = self.leaves.iter().filter(|leaf| !leaf.data_type.is_null());
         let in_json = self.evidence.has_only_lists().then_some(Some(LogicalType::Json));
-        typed.map(|leaf| leaf.logical_type).chain(in_json).all_equal_value().ok().flatten()
+        let in_cells = self.evidence.has(Kind::TimeOfDay).then_some(Some(LogicalType::Time));
+        typed.map(|leaf| leaf.logical_type).chain(in_json).chain(in_cells).all_equal_value().ok().flatten()
     }
 
     /// The type that holds whatever the files declare, if any does declare one.
@@ -551,7 +584,7 @@ impl Seen {
             *so_far = wider(so_far, &next).ok_or_else(|| {
                 let types = format!("{} in one file and {} in another", type_name(so_far), type_name(&next));
                 Error::user(
-                    "schema_mismatch",
+                    Code::SchemaMismatch,
                     format!("column {name:?} is {types}; choose with --type {name}=TYPE"),
                 )
             })?;

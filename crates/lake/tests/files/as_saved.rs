@@ -386,3 +386,9 @@ fn totals_are_noticed_in_bold_on_top_and_under_one_row() {
         assert_eq!(as_text(&read(data, "", None).unwrap()), data);
     }
 }
+
+#[test]
+fn a_number_of_json_has_no_thousands_mark() {
+    let error = read(r#"{"n": 1.125}"#, "--decimal comma", schema(&[("n", DataType::Int64)])).unwrap_err();
+    assert!(error.message.contains("does not fit BIGINT"), "{error}");
+}

@@ -11,9 +11,9 @@ use anyhow::{Context, Result, ensure};
 use ballpark_referee::{Client, Coverage, DuckDb, Oracle, Question, State, Table, Update};
 use itertools::Itertools;
 
-use super::waits::{Wait, Waits, percentile};
+use super::waits::{Wait, Waits, percentile, place};
 use super::{Ask, Record};
-use crate::{Draft, MIX};
+use crate::Draft;
 
 /// Where the true answers come from.
 pub enum Truth<'a> {
@@ -126,7 +126,7 @@ impl fmt::Display for Report {
         for verdict in self.coverage.verdicts() {
             writeln!(f, "{verdict}")?;
         }
-        for (name, shares) in MIX.iter().filter_map(|query| self.shares.get_key_value(query.name)) {
+        for (name, shares) in self.shares.iter().sorted_by_key(|(name, _)| place(name)) {
             let share = 100.0 * percentile(shares, 0.5);
             writeln!(f, "{name}: when usable, a median of {share:.0}% of the rows lay in groups within 1%")?;
         }

@@ -24,9 +24,12 @@ use serde_json::json;
 
 pub use self::judge::{Report, Truth};
 use self::waits::{Wait, Waits, percentile};
-use crate::{Draft, MIX};
+use crate::{Draft, MIX, exploring};
 
 const SHARE_RUN_TO_EXACT: f64 = 0.1;
+/// Of exploring questions, so many are drawn, and so many judged. Each of those costs an exact answer afterwards.
+const EXPLORING_QUESTIONS: usize = 50_000;
+const JUDGED_QUESTIONS: usize = 200;
 const PROGRESS_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -45,6 +48,10 @@ pub struct Workload {
     /// How many sets of literals each of the seven queries has. Each costs an exact answer afterwards.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     literals: u32,
+    /// Have them explore: each question changes one thing in the one before, and nothing is asked beforehand. The first
+    /// 200 questions are judged.
+    #[arg(long, conflicts_with = "literals")]
+    exploring: bool,
     /// The seconds after which an analyst gives up, and her wait counts as infinite.
     #[arg(long, default_value_t = 60)]
     time_out: u64,
@@ -82,7 +89,7 @@ impl Workload {
     /// Asks each query once, as a cluster's first queries fill its caches.
     pub fn warm_up(&self, client: &Client) -> Result<()> {
         let mut random = StdRng::seed_from_u64(!self.seed);
-        for query in &MIX {
+        for query in MIX.iter().filter(|_| !self.exploring) {
             let began = Instant::now();
             let updates = client.query(json!({"sql": query.draw(&mut random).sql, "until": 0.01}));
             updates.and_then(Updates::finish).with_context(|| format!("warming up with {}", query.name))?;
@@ -108,12 +115,20 @@ impl Workload {
             thread::scope(|scope| office.day(scope));
             drop(open);
         });
-        office.record.into_inner()
+        let mut record = office.record.into_inner();
+        if self.exploring {
+            let judged = &office.drafts[..JUDGED_QUESTIONS];
+            record.asks.retain(|ask| judged.contains(&ask.draft));
+        }
+        record
     }
 
-    /// The questions, to be asked in turn. Each twenty are in the mix's proportions.
+    /// The questions, to be asked in turn. Unless they explore, each twenty are in the mix's proportions.
     pub fn drafts(&self) -> Vec<Draft> {
         let mut random = StdRng::seed_from_u64(self.seed);
+        if self.exploring {
+            return exploring::questions(random).take(EXPLORING_QUESTIONS).collect();
+        }
         let mut drafts = Vec::new();
         for _ in 0..self.literals {
             let mut twenty = MIX

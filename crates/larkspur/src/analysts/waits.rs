@@ -42,14 +42,21 @@ impl fmt::Display for Waits {
             writeln!(f, "{seconds:.3} s for {query_id}, {query}, sent after {sent:.1?}")?;
         }
         writeln!(f, "{:<26} queries    p50 s    p95 s    p99 s    max s", "to usable")?;
-        for query in MIX.iter().map(|query| Some(query.name)).chain([None]) {
+        let names = self.0.iter().map(|wait| wait.query).sorted_by_key(|name| place(name)).dedup();
+        for query in names.map(Some).chain([None]) {
             let (name, waits) = (query.unwrap_or("the mix"), self.of(query));
             let [p50, p95, p99, max] = [0.5, 0.95, 0.99, 1.0].map(|share| percentile(&waits, share));
             writeln!(f, "{name:<26} {:7} {p50:8.3} {p95:8.3} {p99:8.3} {max:8.3}", waits.len())?;
         }
         let [mix, headline] = [None, Some(HEADLINE.name)].map(|query| percentile(&self.of(query), 0.99));
-        write!(f, "p99 to usable: mix {mix:.3} s, headline {headline:.3} s")
+        write!(f, "p99 to usable: mix {mix:.3} s")?;
+        if headline.is_nan() { Ok(()) } else { write!(f, ", headline {headline:.3} s") }
     }
+}
+
+/// Queries are listed in the order of the mix, and others by name.
+pub fn place(name: &'static str) -> (Option<usize>, &'static str) {
+    (MIX.iter().position(|query| query.name == name), name)
 }
 
 /// The least value that `share` of them do not exceed. NaN if there are none.

@@ -14,11 +14,13 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::calendar::Calendar;
 use super::inline::Deferred;
 use super::{Block, split};
-use crate::{ExactPlan, OnlinePlan, Source, paths};
+use crate::{Avoided, ExactPlan, OnlinePlan, paths};
 
-pub const TOO_MANY_GROUPS: &str = "it goes on from more groups than can be estimated";
+pub const TOO_MANY_GROUPS: &str =
+    "it goes on from more groups than can be estimated; group by the shard key, or by fewer values";
 
 /// Each has rounds of its own.
 const MOST_BLOCKS: usize = 16;
@@ -39,7 +41,7 @@ pub fn named_as(schema: &DFSchema, exprs: Vec<Expr>, input: LogicalPlan) -> Resu
 }
 
 /// The outer query and its blocks, and why the first aggregation that is no block is not.
-pub fn blocks(query: &Typed, avoided: &[Source]) -> Planned<(LogicalPlan, Vec<Block>, Option<Obstacle>)> {
+pub fn blocks(query: &Typed, avoided: &Avoided) -> Planned<(LogicalPlan, Vec<Block>, Option<Obstacle>)> {
     let mut cutter = Cutter { query, avoided, blocks: Vec::new(), obstacle: None };
     let outer = cutter.cut(query.logical.clone(), Above::default())?;
     if cutter.blocks.len() > MOST_BLOCKS {
@@ -72,7 +74,7 @@ struct Above {
 
 struct Cutter<'a> {
     query: &'a Typed<'a>,
-    avoided: &'a [Source],
+    avoided: &'a Avoided,
     /// Each with its logical plan, and whether it is pooled.
     blocks: Vec<(LogicalPlan, Block, bool)>,
     obstacle: Option<Obstacle>,
@@ -125,12 +127,17 @@ impl Cutter<'_> {
             }
             Err(obstacle) => obstacle,
         };
+        if let Some(calendar) = Calendar::of(aggregate)
+            && let Ok(block) = self.block(&calendar.block)
+        {
+            let groups = self.scan(calendar.block.clone(), block, true)?;
+            return Ok(calendar.over(groups)?);
+        }
         let Some(levels) = split::Levels::of(aggregate)? else { return Err(obstacle) };
         let blocks: Vec<_> = levels.lower.iter().map(|lower| self.block(lower)).try_collect()?;
         // The exact-only path could not read a block's projections.
-        let has_too_many_pairs = |Block { plan, .. }: &Block| {
-            plan.projections.is_empty() && are_too_many(plan.pairs_with_last_key, plan)
-        };
+        let has_too_many_pairs =
+            |Block { plan, .. }: &Block| !plan.reads_a_copy() && are_too_many(plan.pairs_with_last_key, plan);
         if levels.counts_last_key && blocks.iter().any(has_too_many_pairs) {
             return Err(Obstacle(TOO_MANY_GROUPS.into()));
         }
@@ -149,6 +156,12 @@ impl Cutter<'_> {
         };
         if are_too_many(plan.most_values, &plan) {
             return obstacle(TOO_MANY_GROUPS);
+        }
+        if plan.finish.provisional_columns().contains(&true) {
+            return obstacle(
+                "it goes on from a first or last value, or from MIN or MAX of something other than a number, which a \
+                 sample can find only for each shard key; group by that key, and leave out its NULLs",
+            );
         }
         let inputs = part.inputs.iter().zip(places).map(|(input, place)| (input.alias.clone(), vec![place]));
         Ok(Block { plan: plan.into(), inputs: inputs.collect(), deferred })
@@ -198,7 +211,7 @@ impl Cutter<'_> {
     }
 }
 
-fn has_subquery(expr: &Expr) -> bool {
+pub fn has_subquery(expr: &Expr) -> bool {
     let is_one =
         |node: &Expr| Ok(matches!(node, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)));
     expr.contains_outer() || expr.exists(is_one).unwrap_or(true)
@@ -234,7 +247,12 @@ fn on_keys(filter: Expr, keys: &[Expr]) -> Option<Expr> {
 /// Optimises the outer query for its estimates, and cuts out the parts that read no block. They are numbered from `first`.
 pub fn tables(query: &Typed, first: usize) -> Planned<(LogicalPlan, Vec<ExactPlan>)> {
     if largest_table(&query.logical)? > MOST_JOINED_ROWS {
-        return obstacle("it joins its groups to a large table");
+        return obstacle(
+            "it joins its groups to a large table; aggregate that table first, or store the groups as a table",
+        );
+    }
+    if ballpark_sql::asof::is_in(&query.logical) {
+        return obstacle("it has an ASOF JOIN of its groups, and a sample may miss the nearest one");
     }
     let mut parts = Vec::new();
     let outer = query.outer()?.transform_down_with_subqueries(|node| {

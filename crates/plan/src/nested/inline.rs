@@ -9,31 +9,43 @@
 //! | `k IN (SELECT ..)`, where that is no plain join | A list |
 //! | `(SELECT AVG(x) .. WHERE inner.k = outer.k)` | A CASE over `outer.k` |
 //! | `JOIN (SELECT k, AVG(x) .. GROUP BY k) ON ..` | A CASE for each of its columns |
+//! | `AVG(x) OVER (PARTITION BY k)` | The same |
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use ballpark_catalog::Snapshot;
 use ballpark_error::Error;
+use ballpark_sql::dialect::Kernel;
 use ballpark_sql::once::{self, Once};
 use ballpark_sql::{Input, Planned, Typed, constants, largest_table};
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue, exec_err};
-use datafusion::logical_expr::expr::InSubquery;
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err};
+use datafusion::logical_expr::expr::{AggregateFunction, InSubquery, WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, Case, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, lit,
+    Aggregate, Case, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
+    Projection, Window, WindowFunctionDefinition, ident, lit,
 };
 use itertools::Itertools;
 
-use super::cut::{columns, named_as};
+use super::cut::{columns, has_subquery, named_as};
 use crate::online::{Decorrelated, is_float};
-use crate::{ExactPlan, OnlinePlan, Source, Statement, paths};
+use crate::{Avoided, ExactPlan, OnlinePlan, Statement, paths, values};
 
 /// A list or a CASE travels with every task.
 const MOST_VALUES: usize = 30_000;
+/// Several keys, or a NULL among them, make one key that is a long CASE itself, and planning copies that for each row.
+const MOST_COPIED_PARTS: usize = 2_500_000;
+/// A copied part takes up to about 256 bytes that nothing counts, so together they may take a sixteenth of the memory.
+const MEMORY_FOR_A_COPIED_PART: usize = 4 << 10;
+/// A window over fewer rows is soon taken exactly.
+const LEAST_ROWS: u64 = 100_000;
+const TOO_MANY_KEYS: &str = "its subquery or window has a value for each of too many keys; store those values as a table, and join that";
 
 /// A block that is planned once its subqueries have been answered.
 #[derive(Clone, Debug)]
@@ -50,7 +62,12 @@ pub struct Deferred {
 impl Deferred {
     /// With it comes the plan that the block has if its subqueries give some made-up values. `None` if it has no such
     /// subqueries, or if they are most of the work.
-    pub(super) fn of(block: &Typed, avoided: &[Source]) -> Planned<Option<(OnlinePlan, Self)>> {
+    pub(super) fn of(block: &Typed, avoided: &Avoided) -> Planned<Option<(OnlinePlan, Self)>> {
+        // No sample makes an extreme precise, so reading a window's rows twice would gain nothing.
+        let is_window = |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::Window(_)));
+        if takes_only_extremes(&block.logical) && block.logical.exists(is_window)? {
+            return Ok(None);
+        }
         let mut subqueries = Vec::new();
         let example = write_in(block.logical.clone(), &mut |subquery| {
             let fields = subquery.schema().fields().iter();
@@ -73,10 +90,12 @@ impl Deferred {
             let groups = aggregation_of(&subquery).map(|it| LogicalPlan::Aggregate(it.clone()));
             if let Some(groups) = groups.filter(|_| subquery.schema().fields().len() > 1)
                 && paths::online(&block.part(groups)?.0, avoided)?
-                    .is_ok_and(|it| it.most_values > MOST_VALUES as f64)
+                    .is_ok_and(|it| it.pairs_with_last_key.max(it.most_values) > MOST_VALUES as f64)
             {
-                return ballpark_sql::obstacle("its subquery has a value for each of too many keys");
+                return ballpark_sql::obstacle(TOO_MANY_KEYS);
             }
+            // One row too many shows that the rest need not come to the coordinator.
+            let subquery = LogicalPlanBuilder::from(subquery).limit(0, Some(MOST_VALUES + 1))?.build()?;
             exact.push(paths::exact(&block.part(subquery)?.0, "the rest of the query needs its value")?);
         }
         let (logical, inputs) = (block.logical.clone(), block.inputs.clone());
@@ -98,7 +117,7 @@ impl Deferred {
         &self,
         answers: Vec<RecordBatch>,
         (sql, snapshot): (&str, &Snapshot),
-        avoided: &[Source],
+        avoided: &Avoided,
     ) -> Result<Statement, Error> {
         let (logical, inputs) = (self.logical.clone(), self.inputs.clone());
         let block = Typed { sql, snapshot, logical, inputs, began: self.began, marks: Vec::new() };
@@ -113,18 +132,31 @@ impl Deferred {
             plan.make_a_block(self.is_pooled);
             return Ok(Statement::Online(plan));
         }
-        paths::exact(&block, "its subquery has too many rows").map(Statement::Exact)
+        paths::exact(&block, TOO_MANY_KEYS).map(Statement::Exact)
     }
+}
+
+fn takes_only_extremes(block: &LogicalPlan) -> bool {
+    let is_extreme = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if matches!(it.func.name(), "min" | "max"));
+    aggregation_of(block).is_some_and(|it| it.aggr_expr.iter().all(is_extreme))
 }
 
 type Answers<'a> = &'a mut dyn FnMut(LogicalPlan) -> Result<RecordBatch>;
 
 /// The plan with the `answers` in place of its subqueries, of which an empty answer may make others needless.
 fn write_in(plan: LogicalPlan, answers: Answers) -> Result<LogicalPlan> {
-    let plan = match plan {
-        LogicalPlan::Join(join) => looked_up(&join, answers)?.unwrap_or(LogicalPlan::Join(join)),
-        other => other,
+    let replaced = match &plan {
+        LogicalPlan::Join(join) => looked_up(join, answers)?,
+        LogicalPlan::Projection(it)
+            if let LogicalPlan::Window(window) = &*it.input
+                && !it.expr.iter().any(has_subquery) =>
+        {
+            partitioned(window, (&it.expr, &it.schema), answers)?
+        }
+        LogicalPlan::Window(window) => partitioned(window, (&columns(&plan), &window.schema), answers)?,
+        _ => None,
     };
+    let plan = replaced.unwrap_or(plan);
     let names = NamePreserver::new(&plan);
     let is_filter = matches!(plan, LogicalPlan::Filter(_));
     let written = plan.map_expressions(|expr| {
@@ -216,11 +248,10 @@ fn aggregation_of(plan: &LogicalPlan) -> Option<&Aggregate> {
     }
 }
 
-/// A join to an aggregation with at most one key, as columns that are computed from the other side's.
+/// A join to an aggregation by all its keys, as columns that are computed from the other side's.
 fn looked_up(join: &Join, answers: Answers) -> Result<Option<LogicalPlan>> {
     let is_small = |side: &LogicalPlan| {
-        aggregation_of(side).is_some_and(|it| !it.aggr_expr.is_empty() && it.group_expr.len() <= 1)
-            && side.all_out_ref_exprs().is_empty()
+        aggregation_of(side).is_some_and(|it| !it.aggr_expr.is_empty()) && side.all_out_ref_exprs().is_empty()
     };
     let (rows, groups) = match join.join_type {
         JoinType::Inner | JoinType::Left if is_small(&join.right) => (&join.left, &join.right),
@@ -237,25 +268,20 @@ fn looked_up(join: &Join, answers: Answers) -> Result<Option<LogicalPlan>> {
             (equal.op == Operator::Eq && is_ours && !is_float(theirs, groups)).then(|| ((**ours).clone(), at))
         })
     };
-    let key = conditions.iter().enumerate().find_map(|(place, condition)| Some((place, as_key(condition)?)));
-    let has_keys = aggregation_of(groups).is_some_and(|it| !it.group_expr.is_empty());
-    let key = key.filter(|_| has_keys).map(|(place, key)| (conditions.remove(place), key).1);
-    if has_keys && key.is_none() || join.join_type == JoinType::Left && !conditions.is_empty() {
+    let mut keys = Vec::new();
+    for _ in aggregation_of(groups).iter().flat_map(|it| &it.group_expr) {
+        let found = conditions.iter().enumerate().find_map(|(place, it)| Some((place, as_key(it)?)));
+        let Some((place, key)) = found else { return Ok(None) };
+        conditions.remove(place);
+        keys.push(key);
+    }
+    if join.join_type == JoinType::Left && !conditions.is_empty() {
         return Ok(None);
     }
     let found = answers((**groups).clone())?;
-    let mut values = Vec::new();
-    for at in 0..found.num_columns() {
-        values.push(match &key {
-            Some((key, keys)) if literals(&found, *keys)?.iter().all_unique() => {
-                case(key, &found, (*keys, at), None)?
-            }
-            None if found.num_rows() == 1 => literals(&found, at)?.remove(0),
-            _ => return exec_err!("a row has no partner, or several"),
-        });
-    }
-    if let (Some((_, keys)), JoinType::Inner) = (&key, join.join_type) {
-        conditions.push(Expr::from(groups.schema().qualified_field(*keys)).is_not_null());
+    let values = columns_by(&keys, &found, false)?;
+    if let (Some((_, key)), JoinType::Inner) = (keys.first(), join.join_type) {
+        conditions.push(Expr::from(groups.schema().qualified_field(*key)).is_not_null());
     }
     let exprs = if Arc::ptr_eq(rows, &join.left) { [columns(rows), values] } else { [values, columns(rows)] };
     let joined = named_as(&join.schema, exprs.concat(), (**rows).clone())?;
@@ -263,4 +289,130 @@ fn looked_up(join: &Join, answers: Answers) -> Result<Option<LogicalPlan>> {
         Some(condition) => LogicalPlan::Filter(Filter::try_new(condition, joined.into())?),
         None => joined,
     }))
+}
+
+/// The `exprs` over aggregates of whole partitions of rows, with those computed from the partitions' keys.
+fn partitioned(
+    window: &Window,
+    (exprs, schema): (&[Expr], &DFSchema),
+    answers: Answers,
+) -> Result<Option<LogicalPlan>> {
+    let (mut calls, mut partitions) = (Vec::new(), Vec::new());
+    for (call, field) in
+        window.window_expr.iter().zip(&window.schema.fields()[window.input.schema().fields().len()..])
+    {
+        let Expr::WindowFunction(call) = call.clone().unalias() else { return Ok(None) };
+        let WindowFunction { fun: WindowFunctionDefinition::AggregateUDF(function), params } = *call else {
+            return Ok(None);
+        };
+        let WindowFunctionParams {
+            args,
+            partition_by,
+            order_by,
+            window_frame,
+            filter,
+            null_treatment,
+            distinct,
+        } = params;
+        if !(order_by.is_empty()
+            && window_frame.start_bound.is_unbounded()
+            && window_frame.end_bound.is_unbounded())
+        {
+            return Ok(None);
+        }
+        let call = AggregateFunction::new_udf(function, args, distinct, filter, Vec::new(), null_treatment);
+        calls.push(Expr::AggregateFunction(call).alias(field.name()));
+        partitions.push(partition_by);
+    }
+    let Ok(keys) = partitions.into_iter().all_equal_value() else { return Ok(None) };
+    // The rows are read twice, and must be the same both times. A window over groups belongs to the outer query.
+    let is_steady = once::unsteady_steps(&LogicalPlan::Window(window.clone())) == 0
+        && !window.input.exists(|step| Ok(matches!(step, LogicalPlan::Aggregate(_))))?
+        && window.input.all_out_ref_exprs().is_empty();
+    let is_plain = |key: &Expr| {
+        key.get_type(window.input.schema())
+            .is_ok_and(|of| !(of.is_floating() || of.is_nested() || matches!(of, DataType::Interval(_))))
+    };
+    if !is_steady || !keys.iter().all(is_plain) || largest_table(&window.input)? < LEAST_ROWS {
+        return Ok(None);
+    }
+    // An average is a quotient of two windows, which the subquery takes so that its values bound it.
+    let is_of_windows = |part: &Expr| {
+        (part.try_as_col().is_some() || matches!(Kernel::called_by(part), Some((Kernel::Mean, _))))
+            && part.column_refs().iter().all(|it| !window.input.schema().has_column(it))
+    };
+    let mut wanted = Vec::new();
+    for expr in exprs {
+        expr.apply(|part| {
+            wanted.extend((is_of_windows(part) && !wanted.contains(part)).then(|| part.clone()));
+            Ok(if is_of_windows(part) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+        })?;
+    }
+    let name = |at: usize| format!("#partition {at}");
+    let values = wanted.iter().enumerate().map(|(at, it)| it.clone().alias(format!("#of a partition {at}")));
+    let named = keys.iter().enumerate().map(|(at, key)| key.clone().alias(name(at))).collect();
+    let groups = LogicalPlan::Aggregate(Aggregate::try_new(window.input.clone(), named, calls)?);
+    let selected = (0..keys.len()).map(|at| ident(name(at))).chain(values).collect();
+    let found = answers(LogicalPlan::Projection(Projection::try_new(selected, groups.into())?))?;
+    let keys = keys.into_iter().zip(0..).collect_vec();
+    let values = columns_by(&keys, &found, true)?.split_off(keys.len());
+    let written = |part: Expr| {
+        Ok(match wanted.iter().position(|it| *it == part) {
+            Some(at) => Transformed::new(values[at].clone(), true, TreeNodeRecursion::Jump),
+            None => Transformed::no(part),
+        })
+    };
+    let exprs =
+        exprs.iter().map(|expr| expr.clone().unalias().transform_down(written).data()).try_collect()?;
+    named_as(schema, exprs, (*window.input).clone()).map(Some)
+}
+
+/// Each column of the row that has these `keys` in those columns of `rows`.
+fn columns_by(keys: &[(Expr, usize)], rows: &RecordBatch, nulls_match: bool) -> Result<Vec<Expr>> {
+    let scalars = |at: usize| -> Result<Vec<_>> {
+        (0..rows.num_rows()).map(|row| ScalarValue::try_from_array(rows.column(at), row)).collect()
+    };
+    let mut listed = Vec::new();
+    for (key, at) in keys {
+        let values = scalars(*at)?;
+        listed.push(match values.iter().position(ScalarValue::is_null).filter(|_| nulls_match) {
+            // Every row has a partition, so a key that is none of the others is the NULL.
+            Some(_) => {
+                let known = values.iter().filter(|it| !it.is_null()).unique().zip(1_i64..).collect_vec();
+                let branches =
+                    known.iter().map(|(value, code)| (lit((*value).clone()).into(), lit(*code).into()));
+                let code = Expr::Case(Case::new(
+                    Some(key.clone().into()),
+                    branches.collect(),
+                    Some(lit(0_i64).into()),
+                ));
+                let code = if known.is_empty() { lit(0_i64) } else { code };
+                let codes: HashMap<_, _> = known.into_iter().collect();
+                (code, values.iter().map(|it| codes.get(it).copied().unwrap_or(0).into()).collect())
+            }
+            None => (key.clone(), values),
+        });
+    }
+    let key = listed.into_iter().exactly_one().map_or_else(|all| values::combined(all.collect()), Some);
+    let mut parts = 0;
+    if let Some((key, _)) = &key {
+        key.apply(|_| {
+            parts += 1;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    if parts * rows.num_rows() > MOST_COPIED_PARTS.min(ballpark_memory::total() / MEMORY_FOR_A_COPIED_PART) {
+        return exec_err!("its keys are too many");
+    }
+    let column = |at: usize| match &key {
+        Some((_, keys)) if keys.iter().all(ScalarValue::is_null) => {
+            ScalarValue::try_from(rows.column(at).data_type()).map(lit)
+        }
+        Some((key, keys)) if keys.iter().filter(|it| !it.is_null()).all_unique() => {
+            Ok(values::case(key, keys.iter().cloned().zip(scalars(at)?)))
+        }
+        None if keys.is_empty() && rows.num_rows() == 1 => Ok(lit(scalars(at)?.remove(0))),
+        _ => exec_err!("a row has no partner, or several"),
+    };
+    (0..rows.num_columns()).map(column).collect()
 }

@@ -11,6 +11,7 @@
 //! inline   subqueries whose values a block needs before it can begin
 //! ```
 
+mod calendar;
 mod cut;
 mod inline;
 mod split;
@@ -23,11 +24,15 @@ use ballpark_error::Result;
 use ballpark_finalize::outer::{Context, Outlook};
 use ballpark_finalize::{Answer, Asked, Found, Part};
 use ballpark_sql::{Input, Obstacle, Planned, Typed, obstacle};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::{JoinType, LogicalPlan};
 use itertools::Itertools;
 
 use self::inline::Deferred;
-use crate::{ExactPlan, OnlinePlan, Source, Statement, paths};
+use crate::{Avoided, ExactPlan, OnlinePlan, Statement, paths};
+
+const NOT_YET: &str = "A value that is taken over groups has them once the sample has met each of those often enough. \
+                       If some are rare or never occur, join the groups to a list of those that matter.";
 
 #[derive(Clone, Debug)]
 pub struct NestedPlan {
@@ -62,27 +67,33 @@ pub struct Block {
 }
 
 /// `flat` is what kept the query from being one block.
-pub(crate) fn plan(query: &Typed, avoided: &[Source], flat: Obstacle) -> Result<Statement> {
+pub(crate) fn plan(query: &Typed, avoided: &Avoided, flat: Obstacle) -> Result<Statement> {
     let exactly = |Obstacle(reason), has_blocks: bool| {
         let wants_a_projection = has_blocks || reason == cut::TOO_MANY_GROUPS;
-        Ok(Statement::Exact(ExactPlan { wants_a_projection, ..paths::exact(query, &reason)? }))
+        Ok(Statement::Exact(ExactPlan {
+            wants_a_projection,
+            ..paths::exact(query, &reason)?.widened(query.snapshot, avoided)?
+        }))
     };
     let (cut, mut blocks, first_obstacle) = match cut::blocks(query, avoided) {
         Ok((_, blocks, first)) if blocks.is_empty() => return exactly(first.unwrap_or(flat), false),
         Ok((cut, blocks, first)) => (query.with(cut), blocks, first),
         Err(obstacle) => return exactly(obstacle, false),
     };
+    let is_full =
+        |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::Join(it) if it.join_type == JoinType::Full));
+    if query.logical.exists(is_full)? {
+        blocks.iter_mut().for_each(|block| Arc::make_mut(&mut block.plan).worker_plan.is_of_full_join = true);
+    }
     let is_plain = blocks.iter().all(|block| block.deferred.is_none());
     let outer = cut::tables(&cut, blocks.len()).map_err(|it| first_obstacle.unwrap_or(it));
     let (outer, reason) = match outer.and_then(|(plan, tables)| Outer::of(plan, tables, &blocks, query)) {
         Ok(outer) => (Some(outer), "its blocks are exact".into()),
         // Only a block can read a projection, so it is kept for that.
-        Err(Obstacle(reason))
-            if is_plain && blocks.iter().any(|block| !block.plan.projections.is_empty()) =>
-        {
+        Err(Obstacle(reason)) if is_plain && blocks.iter().any(|block| block.plan.reads_a_copy()) => {
             blocks
                 .iter_mut()
-                .for_each(|block| Arc::make_mut(&mut block.plan).recipe.keeps_replicates = false);
+                .for_each(|block| Arc::make_mut(&mut block.plan).worker_plan.keeps_replicates = false);
             (None, reason)
         }
         Err(obstacle) => return exactly(obstacle, is_plain),
@@ -164,8 +175,21 @@ impl NestedPlan {
     ) -> Option<Answer> {
         let blocks = found.into_iter().zip(self.blocks.iter().map(Block::keys)).collect();
         let context = Context::new(blocks, tables, asked.confidence, stop);
-        let Outer { plan, estimated_columns, .. } = self.outer.as_ref()?;
-        context.estimate(plan, (&self.exact.schema, estimated_columns), asked).ok()
+        let Outer { plan, estimated_columns, doubts, .. } = self.outer.as_ref()?;
+        let mut answer = context.estimate(plan, (&self.exact.schema, estimated_columns), asked).ok()?;
+        let is_bare = |at: &usize| {
+            let has_none = |values: &dyn Array| values.null_count() == values.len();
+            answer.bounds[*at].as_ref().is_some_and(|it| has_none(&it.low) && has_none(&it.high))
+                && !has_none(answer.rows.column(*at))
+        };
+        let bare = (0..estimated_columns.len())
+            .filter(is_bare)
+            .map(|at| self.exact.schema.field(at).name())
+            .join(", ");
+        if !bare.is_empty() && doubts.is_empty() && !answer.is_ambiguous {
+            answer.caveats.push(format!("No bounds yet for {bare}. {NOT_YET}"));
+        }
+        Some(answer)
     }
 
     /// The plan that gives the exact answer from the blocks' exact rows.

@@ -17,7 +17,7 @@ use ballpark_finalize::outer::grouping_sets::{grouping_id, sets};
 use ballpark_sql::Planned;
 use ballpark_sql::once::unsteady_steps;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::count::count;
 use datafusion::functions_aggregate::sum::sum;
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -85,15 +85,7 @@ impl<'a> Levels<'a> {
                     calls.push((count(ident(key(keys.len()))).alias(name), false));
                     continue;
                 }
-                ("sum" | "count", false, [_]) => sum(ident(&name)),
-                ("min" | "max", _, [_]) => Expr::AggregateFunction(AggregateFunction::new_udf(
-                    call.func.clone(),
-                    vec![ident(&name)],
-                    false,
-                    None,
-                    Vec::new(),
-                    None,
-                )),
+                _ if let Some(upper) = second_step(&call, ident(&name)) => upper,
                 _ => return Ok(None),
             };
             calls.push((upper.alias(format!("#all{at}")), call.func.name() == "count"));
@@ -126,14 +118,33 @@ impl<'a> Levels<'a> {
                 lower.into_iter().map(Arc::new).collect(),
             )?),
         };
-        let calls = self.calls.iter().map(|call| call.0.clone()).collect();
-        let upper = LogicalPlan::Aggregate(Aggregate::try_new(input.into(), self.group_by.clone(), calls)?);
-        let mut exprs = columns(&upper);
-        for (expr, _) in exprs.iter_mut().rev().zip(self.calls.iter().rev()).filter(|it| it.1.1) {
-            *expr = when(expr.clone().is_not_null(), expr.clone()).otherwise(lit(0_i64))?;
-        }
-        named_as(&self.aggregate.schema, exprs, upper)
+        regrouped(input, self.group_by.clone(), &self.calls, &self.aggregate.schema)
     }
+}
+
+/// What gives an aggregate of all rows from its values over `parts` of them, if anything does.
+pub fn second_step(call: &AggregateFunction, parts: Expr) -> Option<Expr> {
+    match (call.func.name(), call.params.distinct, &call.params.args[..]) {
+        ("sum" | "count", false, [_]) => Some(sum(parts)),
+        ("min" | "max", _, [_]) => Some(call.func.call(vec![parts])),
+        _ => None,
+    }
+}
+
+/// The second step, with the names of `schema`. Each call comes with whether it adds counts up, and so is zero over no rows.
+pub fn regrouped(
+    parts: LogicalPlan,
+    keys: Vec<Expr>,
+    calls: &[(Expr, bool)],
+    schema: &DFSchema,
+) -> Result<LogicalPlan> {
+    let totals = calls.iter().map(|call| call.0.clone()).collect();
+    let upper = LogicalPlan::Aggregate(Aggregate::try_new(parts.into(), keys, totals)?);
+    let mut exprs = columns(&upper);
+    for (expr, _) in exprs.iter_mut().rev().zip(calls.iter().rev()).filter(|it| it.1.1) {
+        *expr = when(expr.clone().is_not_null(), expr.clone()).otherwise(lit(0_i64))?;
+    }
+    named_as(schema, exprs, upper)
 }
 
 /// As several aggregations of the same rows, each of which `cut` makes a plan of. `None` if that would not help.

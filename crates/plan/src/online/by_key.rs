@@ -4,20 +4,23 @@
 //! and the outer aggregates are sums over those rows like any others.
 //!
 //! What a key can add to one of them is bounded by way of its joined rows. A key's sum is at most its rows' values
-//! added up. Its mean, or a flag, is at most what *one* of its rows could add if it were that row's own.
+//! added up. Its mean, its extreme or a flag is at most what *one* of its rows could add if it were that row's own.
+
+use std::collections::HashSet;
 
 use arrow::datatypes::DataType;
 use ballpark_finalize::{Aggregate, Outline};
 use ballpark_sql::dialect::{Kernel, arithmetic};
 use ballpark_sql::{EXACT_SUM, Planned, obstacle, substitute};
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Case, Expr, LogicalPlan, Operator, binary_expr, cast, lit, when};
 use itertools::Itertools;
 
 use super::algebra::{Factor, Terms};
 use super::chain::Chain;
+use super::firsts::{Firsts, first_of};
 use super::measures::{Measure, Sums};
 use super::scope::Scope;
 
@@ -33,6 +36,7 @@ pub struct ByKey {
 pub struct OverKeys {
     pub sums: Sums,
     pub having: Vec<Expr>,
+    pub firsts: Firsts,
     /// The column that has each key's joined rows.
     rows: Expr,
     keys: Vec<Expr>,
@@ -59,7 +63,30 @@ impl ByKey {
     pub fn reads(&self) -> impl Iterator<Item = &Expr> {
         let calls = self.aggregates.iter().map(|call| &call.params);
         let read = calls.flat_map(|call| call.args.iter().chain(call.filter.as_deref()));
-        self.groups.iter().chain(read)
+        let ordering = self.aggregates.iter().flat_map(|call| &call.params.order_by).map(|by| &by.expr);
+        self.groups.iter().chain(read).chain(ordering)
+    }
+
+    /// Its aggregates that are values of a key's first row, and the columns and calls of the others.
+    pub fn split(&self, scope: &Scope) -> (Firsts, Vec<Expr>, Vec<AggregateFunction>) {
+        let calls = self.outline.aggregates.iter().zip(&self.aggregates);
+        let firsts = Firsts::of(calls.clone(), scope);
+        let others = calls.filter(|(column, _)| !firsts.columns.contains(column));
+        let (columns, others) = others.map(|(column, call)| (column.clone(), call.clone())).unzip();
+        (firsts, columns, others)
+    }
+
+    /// Forgets the columns of a key's first row that are not `read`, nor in its own HAVING.
+    pub fn drop_unread(&mut self, read: &HashSet<Column>) {
+        let Outline { aggregates: columns, having, .. } = &mut self.outline;
+        let is_read =
+            |it: &Column| read.contains(it) || having.iter().any(|test| test.column_refs().contains(it));
+        let all = std::mem::take(columns).into_iter().zip(std::mem::take(&mut self.aggregates));
+        (*columns, self.aggregates) = all
+            .filter(|(column, call)| {
+                call.func.name() != "first_value" || column.try_as_col().is_none_or(is_read)
+            })
+            .unzip();
     }
 
     /// The inner sums and the outer ones. With them come the outer `calls` as functions of the outer sums.
@@ -70,16 +97,20 @@ impl ByKey {
         scope: &mut Scope,
     ) -> Planned<(Sums, OverKeys, Vec<Aggregate>)> {
         // Rows with no key lie in every slice.
-        let key = self.groups.iter().find(|key| chain.is_shard_key(key, scope) && !scope.may_be_null(key));
-        let (mut inner, of_a_key) = Sums::of(&self.groups, &self.aggregates, chain, scope)?;
+        let key = self.groups.iter().find(|key| chain.is_shard_key(key, scope) && is_never_null(key, scope));
+        let (firsts, columns, others) = self.split(scope);
+        let (mut inner, of_a_key) = Sums::of(&self.groups, &others, chain, scope)?;
         if key.is_none()
             || chain.has_summary()
             || inner.counted_key.is_some()
             || !of_a_key.iter().all(is_a_sum)
         {
-            return obstacle("it aggregates groups that no slice can sum by itself");
+            return obstacle(
+                "it aggregates groups that no slice can sum by itself; group them by the shard key, and leave out its NULLs",
+            );
         }
         inner.counted_key = key.cloned();
+        inner.groups.extend(firsts.reads().cloned());
 
         let rows = scope.define("rows of a key".into(), EXACT_SUM, 0);
         let first = Terms::product(vec![Factor::Value(rows.clone())]);
@@ -92,9 +123,15 @@ impl ByKey {
                 _ => {}
             }
         }
-        let Outline { keys, aggregates: columns, having, .. } = self.outline;
-        let over_keys =
-            OverKeys { sums, having, rows, keys, aggregates: columns.into_iter().zip(of_a_key).collect() };
+        let Outline { keys, having, .. } = self.outline;
+        let over_keys = OverKeys {
+            sums,
+            having,
+            firsts,
+            rows,
+            keys,
+            aggregates: columns.into_iter().zip(of_a_key).collect(),
+        };
         Ok((inner, over_keys, aggregates))
     }
 
@@ -108,6 +145,9 @@ impl ByKey {
     ) -> Planned<(Sums, Vec<Aggregate>)> {
         let (mut sums, aggregates) = Sums::after(rows, groups, calls, chain, scope)?;
         for summed in sums.summed.values_mut() {
+            let is_first = |part: &Expr| Ok(self.first_in(part, scope).is_some());
+            let is_mean = |part: &Expr| Ok(matches!(Kernel::called_by(part), Some((Kernel::Mean, _))));
+            summed.mixes_rows = summed.value.exists(is_first)? || summed.value.exists(is_mean)?;
             let value = if summed.is_squared {
                 self.of_one_row(&summed.value, scope)
             } else {
@@ -129,6 +169,14 @@ impl ByKey {
         };
         match (value, arithmetic(value)) {
             (Expr::Column(_), _) if let Some(each) = self.summed_in(value, scope) => or_zero(each),
+            _ if !value
+                .column_refs()
+                .into_iter()
+                .any(|it| self.summed_in(&it.clone().into(), scope).is_some())
+                && value.exists(|it| Ok(self.first_in(it, scope).is_some())).unwrap_or(false) =>
+            {
+                self.of_one_row(value, scope)
+            }
             (Expr::Cast(it), _)
                 if scope.uncast(value) != value || *it.field.data_type() == DataType::Float64 =>
             {
@@ -163,6 +211,7 @@ impl ByKey {
                 Some((Kernel::Mean, [sum, _])) => {
                     self.summed_in(sum, scope).map(|each| cast(each, DataType::Float64) - lit(0.0))
                 }
+                _ if let Some(value) = self.first_in(&node, scope) => Some(value),
                 _ => self.outline.keys.iter().position(|key| *key == node).map(|at| self.groups[at].clone()),
             };
             Ok(by.map_or(Transformed::no(node), Transformed::yes))
@@ -170,12 +219,32 @@ impl ByKey {
         replaced.map_or_else(|_| value.clone(), |it| it.data)
     }
 
-    /// What each row adds to this column, if it is one of the inner aggregates.
+    /// A value with the range of this column, if that is of a key's first row. Each column gets one that is spelled
+    /// otherwise, since two may come from different rows: `MIN(x) * MAX(x)` is no square.
+    fn first_in(&self, column: &Expr, scope: &Scope) -> Option<Expr> {
+        let at = self.outline.aggregates.iter().position(|it| it == column)?;
+        first_of(&self.aggregates[at], scope)?;
+        when(lit(at as i64).is_not_null(), self.aggregates[at].params.args[0].clone()).end().ok()
+    }
+
+    /// What each row adds to this column, if it is one of the inner sums or counts.
     fn summed_in(&self, column: &Expr, scope: &Scope) -> Option<Expr> {
         let call =
             &self.aggregates[self.outline.aggregates.iter().position(|it| it == scope.uncast(column))?];
-        Some(if call.func.name() == "count" { lit(1_i64) } else { call.params.args[0].clone() })
+        match call.func.name() {
+            "count" => Some(lit(1_i64)),
+            "sum" => Some(call.params.args[0].clone()),
+            _ => None,
+        }
     }
+}
+
+fn is_never_null(key: &Expr, scope: &Scope) -> bool {
+    let key = scope.uncast(key);
+    let is_stated = |(input, _)| {
+        !scope.facts(input).optional && scope.facts(input).predicates.contains(&key.clone().is_not_null())
+    };
+    !scope.may_be_null(key) || scope.stored(key).is_some_and(is_stated)
 }
 
 pub fn is_a_sum(aggregate: &Aggregate) -> bool {
@@ -204,25 +273,29 @@ impl OverKeys {
     pub fn read_measures(&mut self, types: &[DataType], scope: &mut Scope) -> Planned<Vec<Expr>> {
         let others = types.iter().skip(1).map(|of| scope.define("sum of a key".into(), of.clone(), 0));
         let measures = std::iter::once(self.rows.clone()).chain(others).collect_vec();
-        let mut values = [&self.keys[..], &measures[..1]].concat();
+        let mut values = [&self.keys[..], &self.firsts.columns, &measures[..1]].concat();
+        let held = values.clone();
         for (column, aggregate) in &self.aggregates {
             values.push(from_sums(aggregate, &measures, scope.type_of(column))?);
         }
         let names = self.aggregates.iter().map(|(column, _)| column.clone());
-        let schema =
-            scope.schema_of(&values[..=self.keys.len()].iter().cloned().chain(names).collect_vec())?;
+        let schema = scope.schema_of(&held.into_iter().chain(names).collect_vec())?;
         let Sums { groups, measures: outer, distributions, .. } = &mut self.sums;
         let summed = outer.iter_mut().flat_map(|measure| match measure {
             Measure::Sum(terms) | Measure::Keys(terms) => {
                 terms.0.iter_mut().flat_map(|term| &mut term.1).map(Factor::expr_mut).collect()
             }
-            Measure::Min(value) | Measure::Max(value) => vec![value],
+            Measure::Min(value)
+            | Measure::Max(value)
+            | Measure::Distinct(value, _)
+            | Measure::Deviations(value, _) => vec![value],
+            Measure::Percentile(_) => Vec::new(),
         });
         for expr in
             summed.chain(groups).chain(distributions.iter_mut().map(|it| &mut it.0)).chain(&mut self.having)
         {
             *expr = substitute(expr, &schema, &values)?;
         }
-        Ok([self.keys.clone(), measures].concat())
+        Ok([self.keys.clone(), measures, self.firsts.columns.clone()].concat())
     }
 }

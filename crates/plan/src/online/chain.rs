@@ -6,18 +6,20 @@
 
 use arrow::datatypes::DataType;
 use ballpark_sql::columns::Inputs;
-use ballpark_sql::{NESTED, Planned, obstacle};
+use ballpark_sql::{NESTED, Planned, SUBQUERY, obstacle};
 use ballpark_storage::positions_agree;
 use datafusion::logical_expr::{Expr, cast};
 
+use super::asof;
 use super::flatten::{Attached, Block, equality};
 use super::fold::Fold;
+use super::monotone::Monotone;
 use super::ranges::expected_rows;
 use super::scope::Scope;
 use super::sizes::{are_unique_in, as_key, keys_of, largest, partners, satellites_of, sieves};
 use super::source::{CACHED_ROWS, GATHERED_ROWS};
 use super::summary::Summary;
-use crate::{JoinKind, KeyOfAGroup, Source};
+use crate::{JoinKind, KeyOfAGroup, KeyRange, Source};
 
 #[derive(Clone)]
 pub struct Chain {
@@ -50,6 +52,8 @@ pub struct Link {
     /// Whether a key is likely to have more than one row on the right.
     pub fans_out: bool,
     pub right_rows: f64,
+    /// As in a [`Join`](crate::Join), whatever its shape.
+    pub key_ranges: Vec<KeyRange>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,7 +74,7 @@ impl Chain {
         let shard_keys = scope.facts(driver).shard_key().cloned().into_iter().collect();
         let rows = expected_rows(driver, scope);
         let mut chain = Self { driver, fold: None, links: Vec::new(), last_fold: None, rows, shard_keys };
-        chain.learn_shard_keys(&predicates, scope);
+        chain.learn_shard_keys(&[&predicates[..], &scope.absorbed_equalities].concat(), scope);
         predicates.extend(
             tables
                 .iter()
@@ -90,14 +94,25 @@ impl Chain {
             let is_due = ready.is_some_and(|at| attached[at].summary.is_some());
             let Attached { kind, block: right, mut on, summary } = match (best, ready) {
                 (Some((cost, input)), _) if ready.is_none() || cost < 1.5 && !is_due => {
-                    let satellites = satellites_of(input, joined, &tables, &predicates, scope);
-                    let mut right = Block { tables: [vec![input], satellites].concat(), ..Block::default() };
-                    right
-                        .attached
-                        .extend(attached.extract_if(.., |it| sieves(it, input, joined, &predicates, scope)));
+                    let mut right = Block::default();
+                    if let Some((versions, both)) = behind_versions(&attached, joined, &predicates, scope)
+                        && (keys_of(input, joined, &predicates, scope).is_empty()
+                            || both & (1 << input) != 0 && partners(input, joined, &predicates, scope) >= 1.5)
+                    {
+                        right.tables.extend(tables.iter().filter(|&&table| both & (1 << table) != 0));
+                        right.attached.extend(attached.extract_if(.., |it| it.block.inputs() & both != 0));
+                        let of_a_version = expected_rows(largest(&right, scope), scope)
+                            / expected_rows(versions, scope).max(1.0);
+                        chain.rows *= partners(versions, joined, &predicates, scope) * of_a_version;
+                    } else {
+                        let satellites = satellites_of(input, joined, &tables, &predicates, scope);
+                        right.tables = [vec![input], satellites].concat();
+                        let is_sieve = |it: &mut Attached| sieves(it, input, joined, &predicates, scope);
+                        right.attached.extend(attached.extract_if(.., is_sieve));
+                        chain.rows *= partners(input, joined, &predicates, scope);
+                    }
                     tables.retain(|other| !right.tables.contains(other));
                     let inside = right.inputs();
-                    chain.rows *= partners(input, joined, &predicates, scope);
                     let on = predicates.extract_if(.., |it| scope.inputs_of(it) & !(joined | inside) == 0);
                     let (own, on) = on.partition(|it| scope.inputs_of(it) & !inside == 0);
                     right.predicates = own;
@@ -113,7 +128,11 @@ impl Chain {
             }
             let mut link = chain.link(kind, right, on, scope)?;
             if link.right.has_summary() || summary.is_some() && link.shape != Shape::Aligned {
-                return obstacle(NESTED);
+                return obstacle(if summary.is_some_and(|it| it.aggregates.is_empty()) {
+                    SUBQUERY
+                } else {
+                    NESTED
+                });
             }
             link.summary = summary.map(|of| Summary::new(of, &link.right, scope)).transpose()?;
             link.filters.extend(predicates.extract_if(.., |it| scope.inputs_of(it) & !joined == 0));
@@ -130,7 +149,8 @@ impl Chain {
                 None => conditions.push(condition),
             }
         }
-        let aligned = block.tables.iter().copied().find(|&input| {
+        let is_asof = asof::is_among(&conditions);
+        let aligned = block.tables.iter().copied().filter(|_| !is_asof).find(|&input| {
             keys.iter().any(|(left, right)| {
                 self.is_shard_key(left, scope)
                     && agree(left, right, scope)
@@ -155,9 +175,14 @@ impl Chain {
             filters: Vec::new(),
             fans_out,
             right_rows,
+            key_ranges: Vec::new(),
         };
-        if aligned.is_none() {
+        if is_asof {
+            link.fans_out = false;
+            link.shape = Shape::Lookup(link.choose_source_of_versions(scope)?);
+        } else if aligned.is_none() {
             link.shape = Shape::Lookup(link.choose_source(scope));
+            link.key_ranges = key_ranges(&link.keys, scope).unwrap_or_default();
         }
         Ok(link)
     }
@@ -240,6 +265,45 @@ impl Chain {
             (a, b) => (a.is_integer() && b.is_integer()).then(|| wide(ours).eq(wide(theirs))),
         }
     }
+}
+
+/// In `a ASOF JOIN b .. JOIN c ON c.k = b.k`, c reaches a only by way of b, which needs a first. Unless those two come as one
+/// right side, c meets all of a, or all that has some weaker key. Returns such a b, and the inputs that must come together.
+fn behind_versions(
+    attached: &[Attached],
+    joined: Inputs,
+    predicates: &[Expr],
+    scope: &Scope,
+) -> Option<(usize, Inputs)> {
+    attached.iter().filter(|it| asof::is_among(&it.on)).find_map(|Attached { block, .. }| {
+        let is_reached = |&input: &usize| {
+            block.inputs() & (1 << input) != 0 && !keys_of(input, joined, predicates, scope).is_empty()
+        };
+        let versions = (0..Inputs::BITS as usize).find(is_reached)?;
+        let mut needed = block.inputs();
+        for Attached { block, on, .. } in attached.iter().rev() {
+            if block.inputs() & needed != 0 {
+                needed = on.iter().fold(needed | block.inputs(), |inputs, it| inputs | scope.inputs_of(it));
+            }
+        }
+        let of_tables = attached.iter().fold(needed, |inputs, it| inputs & !it.block.inputs());
+        (needed & joined == 0 && of_tables != 0).then_some((versions, needed))
+    })
+}
+
+/// Of the right keys, if the statistics bound them all closely enough.
+fn key_ranges(keys: &[(Expr, Expr)], scope: &Scope) -> Option<Vec<KeyRange>> {
+    let range = |(_, key): &(Expr, Expr)| {
+        let data_type = scope.type_of(key);
+        let of = Monotone::of(key, scope)
+            .filter(|_| data_type.is_signed_integer() || data_type == DataType::Date32)?;
+        let (low, high) = of.image(scope.facts(of.input).range(of.column)?)?;
+        let values = u32::try_from(high - low + 1).ok().filter(|&values| values > 0)?;
+        Some(KeyRange { least: low.try_into().ok()?, values })
+    };
+    let ranges: Vec<_> = keys.iter().map(range).collect::<Option<_>>()?;
+    let cells = ranges.iter().try_fold(1_u32, |cells, range| cells.checked_mul(range.values))?;
+    (cells <= KeyRange::MOST_CELLS).then_some(ranges)
 }
 
 /// Whether both are stored columns that would have the same position wherever they are equal.

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use ballpark_estimate::{Addend, Class, Ends, Limits};
+use ballpark_estimate::{Addend, Class, Ends, Limits, Measured};
 use ballpark_sql::Planned;
 use ballpark_sql::columns::facts::Facts;
 use ballpark_sql::columns::{Inputs, is_strict};
@@ -25,7 +25,8 @@ use super::chain::{Chain, Link, Shape};
 use super::ends::{Spans, Summed};
 use super::measures::{Measure, Sums};
 use super::scope::Scope;
-use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step, Units};
+use super::{asof, quotients, stored_sizes};
+use crate::{Expected, JoinKind, Lookup, Probe, Quotient, Sizing, Source, Step, Units, Widening, WorkerPlan};
 
 /// Outliers are left to sampling as long as all that are so left widen a sum's range by no more than this.
 const NEGLIGIBLE: f64 = 1.3;
@@ -34,6 +35,8 @@ const ROUNDED_DOWN: f64 = 1.1;
 /// A column that is constant but for its outliers is taken to span this share of their range.
 const LEAST_SPAN: f64 = 1.0 / 1024.0;
 const MOST_STEPS: i32 = 32;
+/// Searching so many rows costs about as much as sampling those that make up for a bound that is one row larger.
+const SEARCHED_ROWS_PER_SIZE: f64 = 16e3;
 
 /// A unit may have one row for so many in a partition. One as long as a key is far cheaper to read than single rows, and
 /// the more so in an aligned join, which seeks a key's partners once for each unit. So there it may be at any size of table.
@@ -42,15 +45,21 @@ const ROWS_PER_BLOCK_ROW: u64 = 4 << 20;
 const USUAL_PARTITIONS: u32 = 32;
 const KEY_ROWS: RangeInclusive<u64> = 2..=64;
 const BLOCK_ROWS: RangeInclusive<u64> = 1..=16;
+/// A large right side of a shuffle has blocks this long. Longer ones would cost a sparse join more rows than they save time.
+const RIGHT_BLOCK_ROWS: u64 = 8;
 /// Too few for a sample of one key to mean much.
 const SMALL_KEY_ROWS: f64 = 256.0;
-/// Up to this size, a table's units are always drawn one by one. A round reads most of its pages anyway.
+/// Up to this size, a table's units are drawn one by one, unless its order is hidden. A round reads most of its pages anyway.
 const MOST_SCATTERED_ROWS: f64 = (16 << 20) as f64;
+/// Where groups have fewer rows than this, those that an estimate has met tell which rows it read. Those must then be
+/// scattered, or it would show which rows are neighbours in a shuffled order.
+const SHOWN_GROUP_ROWS: f64 = 64.0;
 
 pub struct Design {
     pub limits: Limits,
     /// By input and column.
     steps: BTreeMap<(usize, usize), Vec<Span>>,
+    quotients: Vec<Quotient>,
     /// Each after the join that brings its parent.
     joins: Vec<Traced>,
     singled_out: Inputs,
@@ -67,11 +76,21 @@ struct Traced {
 
 impl Design {
     /// Before any fold has renamed the chain's columns.
-    pub fn of(chain: &Chain, sums: &Sums, singled_out: Inputs, scope: &Scope) -> Self {
+    pub fn of(chain: &Chain, sums: &Sums, expected: Expected, singled_out: Inputs, scope: &Scope) -> Self {
         let mut joins = Vec::new();
         trace(chain, chain.driver, &mut joins, scope);
         let traced = joins.iter().fold(1 << chain.driver, |inputs, join| inputs | 1 << join.input);
-        let (spans, sizes) = steps(&sums.summed, traced, scope);
+        let quotients = quotients::choose(sums, chain.driver, expected, scope);
+        let (mut by_columns, mut measured) = (sums.summed.clone(), Vec::new());
+        for (span, (value, quotient)) in quotients.iter().enumerate() {
+            for (measure, Summed { scale, offset, is_squared, .. }) in
+                by_columns.extract_if(.., |_, it| it.value == *value)
+            {
+                let unit = 10f64.powi(scale as i32);
+                measured.push(Measured { measure, span, power: quotient.power, offset, unit, is_squared });
+            }
+        }
+        let (spans, sizes) = steps(&by_columns, traced, scope);
 
         let is_count = |at: usize| at == 0 || sums.summed.values().any(|summed| summed.count == at);
         let addend = |(at, measure): (usize, &Measure)| match (measure, sums.summed.get(&at)) {
@@ -82,22 +101,36 @@ impl Design {
             },
             _ => Addend::Count,
         };
+        let shows_rows = expected.groups * SHOWN_GROUP_ROWS > scope.facts(chain.driver).table_rows();
         let of_column = |column| (column, spans.iter().map(|spans| spans[&column]).collect());
         Self {
-            limits: Limits { addends: sums.measures.iter().enumerate().map(addend).collect(), sizes },
+            limits: Limits {
+                addends: sums.measures.iter().enumerate().map(addend).collect(),
+                sizes,
+                measured,
+            },
+            quotients: quotients.into_iter().map(|(_, quotient)| quotient).collect(),
             steps: spans[0].keys().copied().map(of_column).collect(),
             joins,
-            singled_out,
+            singled_out: if shows_rows { Inputs::MAX } else { singled_out },
         }
     }
 
-    /// Tells the recipe how to size each input's rows, and gives it a lookup of outliers for each join that needs one.
-    pub fn apply(&self, recipe: &mut Recipe, groups_are_keys: bool, scope: &Scope) -> Planned<()> {
-        let mut sizings = vec![Sizing::default(); recipe.inputs.len()];
+    /// Tells the worker plan how to size each input's rows, and gives it a lookup of outliers for each join that needs one.
+    pub fn apply(&self, worker_plan: &mut WorkerPlan, groups_are_keys: bool, scope: &Scope) -> Planned<()> {
+        let mut sizings = vec![Sizing::default(); worker_plan.inputs.len()];
         for (&(input, column), spans) in &self.steps {
             let steps = spans.iter().copied().zip(self.limits.sizes.iter().copied());
             sizings[input].columns.push((column, steps.collect()));
         }
+        for Widening { input, columns, .. } in &mut worker_plan.widenings {
+            let facts = scope.facts(*input);
+            for (at, joined) in (facts.own_columns()..).zip(columns) {
+                joined.bulk = self.steps.get(&(*input, at)).and_then(|_| facts.bulk(at));
+            }
+        }
+        sizings[worker_plan.rows.driver()].quotients.clone_from(&self.quotients);
+        stored_sizes::trace_to_keys(worker_plan, &mut sizings);
         // The inputs that are likely to have a row of more than ordinary size.
         let mut uneven: Inputs = self.steps.keys().fold(0, |inputs, (input, _)| inputs | 1 << input);
         for &Traced { parent, input, ref keys, fans_out } in self.joins.iter().rev() {
@@ -105,9 +138,9 @@ impl Design {
             let bind =
                 |keys: &[Expr], layout: &[Expr]| keys.iter().map(|key| scope.bind(key, layout)).try_collect();
             let keys: Vec<_> = bind(left, &scope.facts(parent).columns)?;
-            let joined = recipe.lookups.iter().position(|lookup| lookup.rows.driver() == input);
+            let joined = worker_plan.lookups.iter().position(|lookup| lookup.rows.driver() == input);
             let joined = joined.expect("a join that is not aligned has a lookup");
-            let source = recipe.lookups[joined].source;
+            let source = worker_plan.lookups[joined].source;
             if source != Source::Shuffled {
                 sizings[parent].probes.push(Probe { keys: keys.clone(), lookup: joined });
                 uneven |= Inputs::from(fans_out) << parent;
@@ -121,34 +154,63 @@ impl Design {
             };
             let (columns, layout): (_, Vec<_>) =
                 scope.facts(input).columns.iter().cloned().enumerate().filter(|(_, it)| is_key(it)).unzip();
-            sizings[parent].probes.push(Probe { keys, lookup: recipe.lookups.len() });
-            recipe.lookups.push(Lookup {
+            let may_weigh = source == Source::Shuffled && sizings[input].probes.is_empty();
+            let is_searched = !may_weigh || self.is_worth_a_search(parent, input, scope);
+            if is_searched {
+                sizings[parent].probes.push(Probe { keys, lookup: worker_plan.lookups.len() });
+                uneven |= 1 << parent;
+            }
+            worker_plan.lookups.push(Lookup {
                 rows: Step::Scan { input, filters: Vec::new(), columns },
                 keys: bind(right, &layout)?,
-                source: source.of_outliers(),
+                source: if is_searched { source.of_outliers() } else { Source::Shuffled },
                 expected_rows: 0,
                 is_of_outliers: true,
             });
-            uneven |= 1 << parent;
         }
-        let shuffled = recipe.shuffled().map(|(_, right)| &right.rows);
-        for rows in shuffled.into_iter().chain([&recipe.rows]) {
+        let shuffled = worker_plan.shuffled().map(|(_, right)| &right.rows);
+        for rows in shuffled.into_iter().chain([&worker_plan.rows]) {
             let (facts, are_groups) = (scope.facts(rows.driver()), groups_are_keys && shuffled.is_none());
-            sizings[rows.driver()].units = units(facts, rows, are_groups, recipe.partitions);
-            sizings[rows.driver()].units.are_scattered |= self.singled_out >> rows.driver() & 1 == 1;
+            let mut units = units(facts, rows, are_groups, worker_plan.partitions);
+            units.are_scattered |= self.singled_out >> rows.driver() & 1 == 1;
+            sizings[rows.driver()].units = units;
         }
-        // Two tables may have the same shard keys. Slices of those would each meet only one slice of the other.
-        shuffled.into_iter().for_each(|right| sizings[right.driver()].units.most_key_rows = 0);
+        if let Some(right) = shuffled.map(Step::driver) {
+            let (units, facts) = (&mut sizings[right].units, scope.facts(right));
+            // Two sides may have the same positions. Slices of those would each meet only one slice of the other side.
+            units.most_key_rows = 0;
+            units.are_scattered |= facts.table.id == scope.facts(worker_plan.rows.driver()).table.id;
+            let for_size = facts.scanned_rows() as u64 / ROWS_PER_BLOCK_ROW;
+            units.block_rows = units.block_rows.max(for_size.min(RIGHT_BLOCK_ROWS));
+            units.bound_each_row = worker_plan.unsought_outliers().is_some();
+        }
         // A join key's weight is known only from the classes of the rows that come to its owner.
-        sizings[recipe.rows.driver()].units.bound_each_row = shuffled.is_some();
-        recipe.sizings = sizings;
+        sizings[worker_plan.rows.driver()].units.bound_each_row = shuffled.is_some();
+        worker_plan.sizings = sizings;
         Ok(())
+    }
+
+    /// Whether to search all of `parent` for the rows that join the outliers of a shuffled `input`. Otherwise any row is
+    /// feared to join the largest. That takes a number of sampled rows which goes by its size, and not by the table's.
+    fn is_worth_a_search(&self, parent: usize, input: usize, scope: &Scope) -> bool {
+        let size = |(&(_, column), spans): (&(usize, usize), &Vec<Span>)| {
+            let all = scope.facts(input).bulk(column).map(|bulk| bulk.all);
+            let step = spans.iter().position(|span| all.is_some_and(|all| span.covers(all)));
+            step.map_or(f32::INFINITY, |step| self.limits.sizes[step])
+        };
+        let largest = self.steps.iter().filter(|((of, _), _)| *of == input).map(size).fold(1.0, f32::max);
+        let is_cheaper = scope.facts(parent).scanned_rows() <= SEARCHED_ROWS_PER_SIZE * f64::from(largest);
+        largest.is_infinite() || (is_cheaper && !scope.avoided.outlier_search)
     }
 
     pub fn explain(&self, scope: &Scope) -> impl Iterator<Item = String> {
         let columns =
             self.steps.keys().map(|&(input, column)| &scope.facts(input).columns[column]).join(", ");
-        (!columns.is_empty()).then(|| format!("read sooner the rows with outliers in {columns}")).into_iter()
+        let by_columns =
+            (!columns.is_empty()).then(|| format!("read sooner the rows with outliers in {columns}"));
+        let by_quotients = (!self.quotients.is_empty())
+            .then(|| "find the outliers of each segment's quotients, and read them sooner".into());
+        by_columns.into_iter().chain(by_quotients)
     }
 }
 
@@ -166,7 +228,7 @@ fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> 
         are_rows: facts.table.shard_key.is_none(),
         bound_each_row: false,
         span_loads: false,
-        are_scattered: facts.table_rows() <= MOST_SCATTERED_ROWS,
+        are_scattered: !facts.is_order_hidden && facts.table_rows() <= MOST_SCATTERED_ROWS,
     }
 }
 
@@ -178,6 +240,7 @@ fn trace(chain: &Chain, root: usize, joins: &mut Vec<Traced>, scope: &Scope) {
             joins.push(Traced { parent: root, input, keys: None, fans_out });
             trace(&link.right, root, joins, scope);
         } else if let Some(parent) = parent_of(link, scope)
+            && !asof::hides_outliers(link, scope)
             && (parent == root || joins.iter().any(|join| join.input == parent))
         {
             joins.push(Traced { parent, input, keys: Some(link.keys.iter().cloned().unzip()), fans_out });

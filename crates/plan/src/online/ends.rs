@@ -19,7 +19,7 @@ use super::monotone::stored_integer;
 use super::scope::Scope;
 use super::zeros::{is_a_floor, outcome_at_zero};
 
-const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
+pub const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.
 const NULL: Ends = (0.0, 0.0);
 const SECONDS_IN_A_YEAR: f64 = 31_556_952.0;
@@ -42,6 +42,8 @@ pub struct Summed {
     /// This is taken from each value first.
     pub offset: f64,
     pub is_squared: bool,
+    /// Its columns may come from different rows of a key, so its values in single rows do not bound it.
+    pub mixes_rows: bool,
 }
 
 impl Summed {
@@ -57,6 +59,19 @@ impl Summed {
 
 pub fn ends_of(value: &Expr, spans: &Spans, scope: &Scope) -> Ends {
     Reckoner { scope, spans, known: &[] }.ends(value)
+}
+
+/// Ends that an answer may show as its bounds, from a way of working ends out.
+///
+/// The end of a stored range may be the value of a deleted row. So an end is kept only if it comes out the same without
+/// the segments that have one. Of any other, only the sign is kept.
+pub fn showable(scope: &Scope, ends: impl Fn(&Scope) -> Option<Ends>) -> Option<Ends> {
+    let (low, high) = ends(scope)?;
+    let Some(columns) = scope.of_intact_segments() else { return Some((low, high)) };
+    let (least, most) = ends(&Scope { columns, ..scope.clone() }).unwrap_or(UNBOUNDED);
+    let (floor, ceiling) =
+        (if low >= 0.0 { 0.0 } else { UNBOUNDED.0 }, if high <= 0.0 { 0.0 } else { UNBOUNDED.1 });
+    Some((if least == low { low } else { floor }, if most == high { high } else { ceiling }))
 }
 
 #[derive(Clone, Copy)]
@@ -325,7 +340,8 @@ impl Reckoner<'_> {
             Expr::ScalarFunction(call) if NO_LONGER.contains(&call.name()) => self.longest(&call.args[0]),
             _ => {
                 let (input, at) = self.scope.stored(text)?;
-                Some(self.scope.facts(input).table.segments.summary::<LongestText>(at).0)
+                let (table, at) = self.scope.facts(input).origin(at);
+                Some(table.segments.summary::<LongestText>(at).0)
             }
         }
     }
@@ -392,6 +408,9 @@ impl Reckoner<'_> {
             return true;
         }
         match (value, arithmetic(value)) {
+            (Expr::Column(_), _) => {
+                self.scope.stored(value).is_some_and(|(input, at)| self.scope.facts(input).has_no_zero(at))
+            }
             (Expr::Cast(cast), _) if !self.rounds(value, &cast.expr) => self.shuns_zero(&cast.expr),
             (Expr::Negative(value), _) => self.shuns_zero(value),
             (Expr::Case(case), _) => {

@@ -1,26 +1,28 @@
 //! A plan in words: what is read, how each join is made, and which shard key would make one cheaper.
 
+use ballpark_sql::asof::inequality;
+use ballpark_sql::columns::facts::Facts;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
+use super::asof;
 use super::chain::{Chain, Link, Shape};
+use super::edges;
 use super::fold::Fold;
-use super::scope::Scope;
+use super::scope::{Scope, Widened};
 use super::summary::Summary;
-use crate::{JoinKind, Recipe, Source};
+use crate::{Edge, JoinKind, Source, Way, WorkerPlan};
 
-pub fn explain(chain: &Chain, recipe: &Recipe, scope: &Scope) -> Vec<String> {
-    describe(chain, "sample", recipe, scope)
+pub fn explain(chain: &Chain, worker_plan: &WorkerPlan, scope: &Scope) -> Vec<String> {
+    describe(chain, "sample", worker_plan, scope)
 }
 
-fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<String> {
+fn describe(chain: &Chain, verb: &str, worker_plan: &WorkerPlan, scope: &Scope) -> Vec<String> {
     let facts = scope.facts(chain.driver);
-    let name = match &facts.name {
-        name if *name == facts.alias => name.clone(),
-        name => format!("{name} {}", facts.alias),
-    };
+    let name = name_of(facts);
     let (kept, all, rows) = (facts.segments().len(), facts.table.segments.len(), facts.scanned_rows());
     let mut lines = vec![format!("{verb} {name}: {kept} of {all} segments, {} rows", rows as u64)];
+    lines.extend(scope.widened(chain.driver).into_iter().flat_map(|widened| joined_columns(widened, scope)));
     for (column, range) in &facts.ranges {
         let source = if facts.stated.get(column) == Some(range) { "" } else { ", narrowed by a join" };
         lines.push(format!("  keep a range of {}{source}", facts.columns[*column]));
@@ -31,21 +33,42 @@ fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<St
     for link in &chain.links {
         lines.extend(link.left_fold.iter().map(folding));
         let verb = if is_sampled(link) { verb } else { "read" };
-        let lookup = recipe.lookups.iter().position(|it| it.rows.driver() == link.right.driver);
-        lines.push(heading(link, lookup, recipe));
-        let is_local = |at: usize| matches!(recipe.lookups[at].source, Source::Cached | Source::Sought);
+        let lookup = worker_plan.lookups.iter().position(|it| it.rows.driver() == link.right.driver);
+        lines.push(heading(link, lookup, worker_plan));
+        let is_local = |at: usize| worker_plan.lookups[at].source == Source::Cached;
         let advice = lookup.filter(|&at| !is_local(at)).and_then(|_| advice(chain, link, scope));
         let summary = link.summary.iter().flat_map(|Summary { of, .. }| {
             let (aggregates, keys) = (of.outline.aggregates.iter().join(", "), of.groups.iter().join(", "));
             let kept = of.outline.having.iter().map(|it| format!("keep {}", it.human_display()));
-            std::iter::once(format!("take {aggregates} for each ({keys})")).chain(kept)
+            let taken = if aggregates.is_empty() { "one row" } else { &aggregates };
+            std::iter::once(format!("take {taken} for each ({keys})")).chain(kept)
         });
-        let inside = describe(&link.right, verb, recipe, scope).into_iter().chain(summary).chain(advice);
+        let inside = describe(&link.right, verb, worker_plan, scope).into_iter().chain(summary).chain(advice);
         lines.extend(inside.map(|line| format!("  {line}")));
         lines.extend(link.filters.iter().map(|filter| format!("keep {}", filter.human_display())));
     }
     lines.extend(chain.last_fold.iter().map(folding));
     lines
+}
+
+fn name_of(facts: &Facts) -> String {
+    match &facts.name {
+        name if *name == facts.alias => name.clone(),
+        name => format!("{name} {}", facts.alias),
+    }
+}
+
+fn joined_columns(Widened { widening, edges, .. }: &Widened, scope: &Scope) -> Vec<String> {
+    let line = |(stated, edge): (&edges::Edge, &Edge)| {
+        let on = stated.keys.iter().map(|key| key.equality.human_display()).join(" AND ");
+        let (kind, partner) = (if stated.is_inner { "join" } else { "left join" }, scope.facts(edge.partner));
+        let how = match edge.way {
+            Way::Replicated => "is kept on each worker, and read through a join index",
+            Way::Stored => "is stored beside these rows, or sought where it is not yet",
+        };
+        format!("  {kind} on {on} (joined columns: {} {how})", name_of(partner))
+    };
+    edges.iter().zip(&widening.edges).map(line).collect()
 }
 
 /// Whether a row has no partner cannot be told from a sample of a shuffled side.
@@ -59,16 +82,15 @@ fn folding(Fold { keys, sums, .. }: &Fold) -> String {
     format!("partial aggregation: {sums} by ({})", keys.iter().map(|key| &key.0).join(", "))
 }
 
-fn shape(link: &Link, lookup: usize, recipe: &Recipe) -> String {
-    let (of, rows) = (&recipe.lookups[lookup], recipe.lookups[lookup].expected_rows);
+fn shape(link: &Link, lookup: usize, worker_plan: &WorkerPlan) -> String {
+    let (of, rows) = (&worker_plan.lookups[lookup], worker_plan.lookups[lookup].expected_rows);
     let how = match of.source {
         Source::Cached => "hash lookup: a replicated table, cached on each worker".into(),
-        Source::Sought => "index lookup: a replicated table, sought by its shard key".into(),
         Source::Gathered => format!("broadcast: about {rows} rows gathered and sent to each worker"),
         Source::Partitioned => format!(
             "partitioned lookup: keys are sent to the owners of {} ranges, which index about {rows} rows for {}",
-            of.ranges(recipe.partitions),
-            if recipe.is_reusable(lookup) { "all queries" } else { "this query" },
+            of.ranges(worker_plan.partitions),
+            if worker_plan.is_reusable(lookup) { "all queries" } else { "this query" },
         ),
         Source::Shuffled => {
             let sides = if is_sampled(link) { "two samples" } else { "a sample with a whole side" };
@@ -78,26 +100,31 @@ fn shape(link: &Link, lookup: usize, recipe: &Recipe) -> String {
     format!("lookup ripple, by {how}")
 }
 
-fn heading(link: &Link, lookup: Option<usize>, recipe: &Recipe) -> String {
+fn heading(link: &Link, lookup: Option<usize>, worker_plan: &WorkerPlan) -> String {
     let shape = lookup
         .map_or("aligned ripple: a co-located hash join, in which no row moves".into(), |lookup| {
-            shape(link, lookup, recipe)
+            shape(link, lookup, worker_plan)
         });
     let kind = match link.kind {
         JoinKind::Inner => "join",
+        JoinKind::Left if asof::is_among(&link.conditions) => "asof left join",
         JoinKind::Left => "left join",
         JoinKind::Semi => "semi join",
         JoinKind::Anti => "anti join",
     };
     let keys =
         link.keys.iter().map(|(left, right)| format!("{} = {}", left.human_display(), right.human_display()));
-    let on = keys.chain(link.conditions.iter().map(|it| it.human_display().to_string())).join(" AND ");
+    let unmarked = |it: &Expr| inequality(it).cloned().map_or_else(|| it.clone(), Expr::BinaryExpr);
+    let on =
+        keys.chain(link.conditions.iter().map(|it| unmarked(it).human_display().to_string())).join(" AND ");
     format!("{kind} on {} ({shape})", if on.is_empty() { "every pair" } else { &on })
 }
 
 /// The key with the most values spreads rows best.
 fn advice(chain: &Chain, link: &Link, scope: &Scope) -> Option<String> {
-    let stored = |key: &Expr, input: usize| scope.stored(scope.uncast(key)).filter(|(of, _)| *of == input);
+    let stored = |key: &Expr, input: usize| {
+        scope.stored(scope.uncast(key)).filter(|&(of, at)| of == input && at < scope.facts(of).own_columns())
+    };
     let pairs = link
         .keys
         .iter()

@@ -14,9 +14,10 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::asof;
 use super::by_key::{ByKey, is_grouped};
-use super::regression;
 use super::scope::Scope;
+use super::{naming, regression};
 use crate::JoinKind;
 
 #[derive(Clone)]
@@ -59,6 +60,7 @@ impl Block {
         let is_needed = |attached: &Attached, predicates: &[Expr]| {
             let mut compared = predicates.iter().filter_map(equality).flat_map(|(a, b)| [a, b]);
             attached.kind == JoinKind::Left
+                && !asof::is_among(&attached.on)
                 && compared
                     .any(|side| is_strict(side) && scope.inputs_of(side) & attached.block.inputs() != 0)
         };
@@ -68,7 +70,7 @@ impl Block {
         self.attached.iter_mut().for_each(|attached| attached.block.tighten(scope));
     }
 
-    fn make_inner(&mut self, at: usize) {
+    pub fn make_inner(&mut self, at: usize) {
         if self.attached[at].summary.is_some() {
             return self.attached[at].kind = JoinKind::Inner;
         }
@@ -107,6 +109,16 @@ impl Query {
         }
     }
 
+    /// A key's first row comes with all its columns.
+    fn drop_unread_firsts(&mut self) {
+        let calls = self.aggregates.iter().cloned().map(Expr::AggregateFunction).collect_vec();
+        let inner = self.by_key.iter().flat_map(ByKey::reads);
+        let exprs = calls.iter().chain(&self.groups).chain(inner).chain(naming::expressions(&self.block));
+        let read = exprs.flat_map(Expr::column_refs).cloned().collect();
+        let summaries = self.block.attached.iter_mut().filter_map(|it| it.summary.as_mut());
+        summaries.chain(&mut self.by_key).for_each(|it| it.drop_unread(&read));
+    }
+
     /// In `days LEFT JOIN sales`, the days would be sampled and all the sales read before any estimate. But if
     /// only sales are aggregated, a day with none adds nothing. So the inner join has the same estimates, and its
     /// sales can be sampled. It lacks only the empty groups. Returns the right side of the join that was made inner.
@@ -123,6 +135,7 @@ impl Query {
             };
             let is_aligned = on.iter().filter_map(equality).any(|(a, b)| is_shard_key(a) && is_shard_key(b));
             *kind == JoinKind::Left
+                && !asof::is_among(on)
                 && self.by_key.is_none()
                 && summary.is_none()
                 && !is_aligned
@@ -150,6 +163,7 @@ pub fn flatten(plan: &LogicalPlan, inputs: &[Input], scope: &mut Scope) -> Plann
     }
     let mut query = Flattener { inputs, scope }.groups(plan)?;
     query.block.tighten(scope);
+    query.drop_unread_firsts();
     if scope.inputs.len() < inputs.len() {
         return obstacle("its answer does not depend on one of its tables");
     }

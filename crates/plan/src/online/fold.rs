@@ -76,7 +76,8 @@ pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planne
             let link = &mut trial.links[at];
             // One segment may have only some of a column's values.
             let in_all = |key: &Expr| {
-                scope.stored(key).map_or(0.0, |(of, at)| scope.facts(of).table.distinct[at].count())
+                let origin = scope.stored(key).map(|(of, at)| scope.facts(of).origin(at));
+                origin.map_or(0.0, |(table, at)| table.distinct[at].count())
             };
             let values = fold.keys.iter().map(|(_, key)| distinct(key, scope).max(in_all(key) / 2.0));
             link.right_rows = link.right_rows.min(values.product());
@@ -136,7 +137,11 @@ impl Fold {
         }
         for measure in &mut sums.measures {
             match measure {
-                Measure::Min(value) | Measure::Max(value) => fold.key_by(value, scope)?,
+                Measure::Min(value)
+                | Measure::Max(value)
+                | Measure::Distinct(value, _)
+                | Measure::Deviations(value, _) => fold.key_by(value, scope)?,
+                Measure::Percentile(_) => {}
                 Measure::Sum(terms) | Measure::Keys(terms) => {
                     for (_, factors) in &mut terms.0 {
                         fold.weigh(factors, scope)?;

@@ -8,15 +8,15 @@ use datafusion::logical_expr::{Expr, cast, col, lit, when};
 use itertools::Itertools;
 
 use super::algebra::{Factor, Terms};
+use super::asof;
 use super::by_key::OverKeys;
 use super::chain::{Chain, Link, Shape};
 use super::fold::Fold;
 use super::measures::{self, Sums};
 use super::scope::Scope;
-use super::source::is_worth_seeking;
 use super::summary::Summary;
 use crate::{
-    Distribution, Filter, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Source, Step, Term,
+    Distribution, Filter, Join, Lookup, Measure, Polynomial, Reach, Right, Source, Step, Term, WorkerPlan,
 };
 
 /// The most rows that a lookup may be expected to bring to every worker.
@@ -25,18 +25,24 @@ const MOST_GATHERED: f64 = 50e6;
 /// A step, and the name of each column that it yields.
 type Laid = (Step, Vec<Expr>);
 
-pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Planned<Recipe> {
+pub fn worker_plan(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Planned<WorkerPlan> {
     let mut lowering = Lowering { scope, lookups: Vec::new() };
     let read = sums.measures.iter().flat_map(|measure| match measure {
         measures::Measure::Sum(terms) | measures::Measure::Keys(terms) => factors(terms).collect(),
-        measures::Measure::Min(value) | measures::Measure::Max(value) => vec![value],
+        measures::Measure::Min(value)
+        | measures::Measure::Max(value)
+        | measures::Measure::Distinct(value, _)
+        | measures::Measure::Deviations(value, _) => vec![value],
+        measures::Measure::Percentile(_) => Vec::new(),
     });
     let read = read.chain(sums.distributions.iter().map(|(value, _)| value));
     let (rows, layout) =
         lowering.chain(chain, &columns_of(read.chain(&sums.groups).chain(&sums.counted_key)))?;
     let (groups, measures, distributions) = lowering.sums(sums, &layout)?;
-    let recipe = Recipe {
+    let worker_plan = WorkerPlan {
         inputs: inputs.into(),
+        widenings: scope.widened.iter().map(|it| it.widening.clone()).collect(),
+        is_dealt: scope.facts(chain.driver).is_dealt,
         lookups: lowering.lookups,
         rows,
         groups,
@@ -45,19 +51,21 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         sizings: Vec::new(),
         partitions: scope.partitions,
         key_values: Vec::new(),
+        periods: Vec::new(),
         preferred_key: None,
         keeps_replicates: false,
+        is_of_full_join: false,
     };
     match &sums.counted_key {
         Some(key) if sums.measures.iter().any(|it| matches!(it, measures::Measure::Keys(_))) => {
-            by_key(recipe, scope.bind(key, &layout)?, sums)
+            by_key(worker_plan, scope.bind(key, &layout)?, sums)
         }
-        _ => Ok(recipe),
+        _ => Ok(worker_plan),
     }
 }
 
-/// Makes rows of a recipe's groups, each of which lies within one shard key, and sums those.
-pub fn over_keys(inner: Recipe, mut outer: OverKeys, scope: &mut Scope) -> Planned<Recipe> {
+/// Makes rows of a worker plan's groups, each of which lies within one shard key, and sums those.
+pub fn over_keys(mut inner: WorkerPlan, mut outer: OverKeys, scope: &mut Scope) -> Planned<WorkerPlan> {
     let layout = outer.read_measures(&inner.measures.iter().map(Measure::data_type).collect_vec(), scope)?;
     let (groups, measures, distributions) =
         Lowering { scope, lookups: Vec::new() }.sums(&outer.sums, &layout)?;
@@ -65,6 +73,7 @@ pub fn over_keys(inner: Recipe, mut outer: OverKeys, scope: &mut Scope) -> Plann
         inner.measures.into_iter().filter_map(|it| if let Measure::Sum(of) = it { Some(of) } else { None });
     let mut rows = Step::Fold {
         input: inner.rows.into(),
+        firsts: outer.firsts.lower(&mut inner.groups),
         keys: inner.groups,
         sums: sums.collect(),
         reach: Reach::Complete,
@@ -73,16 +82,17 @@ pub fn over_keys(inner: Recipe, mut outer: OverKeys, scope: &mut Scope) -> Plann
         rows =
             Step::Filter { input: rows.into(), predicate: scope.bind(&in_turn(predicate.clone()), &layout)? };
     }
-    Ok(Recipe { rows, groups, measures, distributions, ..inner })
+    Ok(WorkerPlan { rows, groups, measures, distributions, ..inner })
 }
 
 /// Sums each key's rows first, so that a key can count once in each group.
-fn by_key(recipe: Recipe, key: Scalar, sums: &Sums) -> Planned<Recipe> {
+fn by_key(worker_plan: WorkerPlan, key: Scalar, sums: &Sums) -> Planned<WorkerPlan> {
     let column = |at: usize, of: &DataType| Scalar::column(at, of.clone());
-    let groups = recipe.groups.iter().enumerate().map(|(at, group)| column(at, group.data_type())).collect();
-    let keys = [recipe.groups, vec![key]].concat();
+    let groups =
+        worker_plan.groups.iter().enumerate().map(|(at, group)| column(at, group.data_type())).collect();
+    let keys = [worker_plan.groups, vec![key]].concat();
     let (mut folded, mut measures) = (Vec::new(), Vec::new());
-    for (measure, meaning) in recipe.measures.into_iter().zip(&sums.measures) {
+    for (measure, meaning) in worker_plan.measures.into_iter().zip(&sums.measures) {
         let (at, of) = (keys.len() + folded.len(), measure.data_type());
         let Measure::Sum(polynomial) = measure else { unreachable!("MIN and MAX were turned away") };
         folded.push(polynomial);
@@ -96,8 +106,14 @@ fn by_key(recipe: Recipe, key: Scalar, sums: &Sums) -> Planned<Recipe> {
         measures
             .push(Measure::Sum(Polynomial { terms: vec![Term { coefficient: 1, factors: vec![factor] }] }));
     }
-    let rows = Step::Fold { input: Box::new(recipe.rows), keys, sums: folded, reach: Reach::Complete };
-    Ok(Recipe { rows, groups, measures, ..recipe })
+    let rows = Step::Fold {
+        input: Box::new(worker_plan.rows),
+        keys,
+        sums: folded,
+        firsts: Vec::new(),
+        reach: Reach::Complete,
+    };
+    Ok(WorkerPlan { rows, groups, measures, ..worker_plan })
 }
 
 struct Lowering<'a> {
@@ -117,6 +133,13 @@ impl Lowering<'_> {
                 measures::Measure::Min(value) => {
                     Measure::Min(self.scope.bind(&ordered(value.clone(), &self.scope.columns), layout)?)
                 }
+                measures::Measure::Distinct(value, range) => {
+                    Measure::Distinct(self.scope.bind(value, layout)?, *range)
+                }
+                measures::Measure::Percentile(percentile) => Measure::Percentile(percentile.clone()),
+                measures::Measure::Deviations(value, count) => {
+                    Measure::Deviations { value: self.scope.bind(value, layout)?, count: *count }
+                }
                 measures::Measure::Max(value) => {
                     Measure::Max(self.scope.bind(&ordered(value.clone(), &self.scope.columns), layout)?)
                 }
@@ -125,7 +148,7 @@ impl Lowering<'_> {
         let mut distributions = Vec::new();
         for (value, count) in &sums.distributions {
             let Measure::Sum(rows) = measures[*count].clone() else { unreachable!("a count is a sum") };
-            distributions.push(Distribution { value: self.scope.bind(value, layout)?, rows });
+            distributions.push(Distribution { value: self.scope.bind(value, layout)?, rows, count: *count });
         }
         Ok((groups, measures, distributions))
     }
@@ -166,8 +189,6 @@ impl Lowering<'_> {
                 return obstacle("it joins two very large tables on a key that they are not sharded by");
             }
             Shape::Lookup(source) => {
-                let is_partitioned = source == Source::Sought && !is_worth_seeking(&rows, &keys, self.scope);
-                let source = if is_partitioned { Source::Partitioned } else { source };
                 // A shuffled side is folded slice by slice, which may merge nothing.
                 let expected = match source {
                     Source::Shuffled => link.right.rows,
@@ -184,10 +205,15 @@ impl Lowering<'_> {
             }
         };
         let left_keys = self.bind_all(&left_keys, &left_layout)?;
+        let asof = asof::lower(&link.conditions, [&left_layout, &right_layout], self.scope)?;
         let is_right = |column: &_| right_layout.iter().any(|it| it.try_as_col() == Some(column));
-        let may_be_swept = ballpark_sql::Sweep::of(&link.conditions, is_right).is_some();
+        // A sweep asks whether there is any partner, and an ASOF join which one is nearest.
+        let may_be_swept = asof.is_none() && ballpark_sql::Sweep::of(&link.conditions, is_right).is_some();
+        let tests_left_alone =
+            asof.is_none() && link.conditions.iter().any(|it| !it.column_refs().into_iter().any(is_right));
         let both = [left_layout, right_layout].concat();
         let condition = conjunction(link.conditions.clone())
+            .filter(|_| asof.is_none())
             .map(|it| self.scope.bind(&in_turn(it), &both))
             .transpose()?;
         let (columns, layout): (_, Vec<_>) =
@@ -199,7 +225,13 @@ impl Lowering<'_> {
             right,
             condition,
             may_be_swept,
+            tests_left_alone,
             columns,
+            asof,
+            key_ranges: match link.shape {
+                Shape::Lookup(Source::Shuffled) => link.key_ranges.clone(),
+                _ => Vec::new(),
+            },
         }));
         if let Some(predicate) = conjunction(link.filters.clone()).map(in_turn) {
             step = Step::Filter {
@@ -210,13 +242,20 @@ impl Lowering<'_> {
         Ok((step, layout))
     }
 
-    fn summary(&mut self, rows: &Chain, Summary { of, sums, values }: &Summary) -> Planned<Laid> {
+    fn summary(&mut self, rows: &Chain, Summary { of, sums, firsts, values }: &Summary) -> Planned<Laid> {
         let keys = of.groups.iter().unique().map(|key| (key.clone(), key.clone())).collect_vec();
-        let summing = Fold::given(keys.clone(), sums.clone(), Reach::Complete);
+        let read = firsts.reads().map(|it| (it.clone(), it.clone()));
+        let summing = Fold::given(keys.iter().cloned().chain(read).collect(), sums.clone(), Reach::Complete);
         let rows = self.chain(rows, &read_by(&summing))?;
+        let (mut step, mut layout) = self.fold(&summing, rows)?;
+        if let Step::Fold { keys: bound, firsts: lowered, .. } = &mut step {
+            *lowered = firsts.lower(bound);
+            layout.drain(keys.len()..summing.keys.len());
+            layout.extend(firsts.columns.iter().cloned());
+        }
         // A fold that merges nothing only computes its keys.
         let computing = Fold::given([keys, values.clone()].concat(), Vec::new(), Reach::Neighbours);
-        let (mut step, layout) = self.fold(&computing, self.fold(&summing, rows)?)?;
+        let (mut step, layout) = self.fold(&computing, (step, layout))?;
         for predicate in &of.outline.having {
             step = Step::Filter {
                 input: step.into(),
@@ -231,6 +270,7 @@ impl Lowering<'_> {
             input: Box::new(rows),
             keys: fold.keys.iter().map(|(_, key)| self.scope.bind(key, &layout)).try_collect()?,
             sums: fold.sums.iter().map(|(_, sum)| self.polynomial(sum, &layout)).try_collect()?,
+            firsts: Vec::new(),
             reach: fold.reach,
         };
         let keys = fold.keys.iter().map(|(column, _)| column);
@@ -266,22 +306,50 @@ pub fn scan(input: usize, wanted: &[Expr], scope: &Scope) -> Planned<Laid> {
         _ => f64::MIN,
     };
     let ranges = facts.ranges.iter().sorted_by(|a, b| share(*a.0, *a.1).total_cmp(&share(*b.0, *b.1)));
-    let mut filters: Vec<_> =
-        ranges.map(|(&column, &(low, high))| Filter::Between { column, low, high }).collect();
-    for predicate in facts.predicates.iter().sorted_by_key(|predicate| cost(predicate, scope)) {
-        filters.push(Filter::Predicate(scope.bind(&in_turn(predicate.clone()), &facts.columns)?));
+    let range = |(&column, &(low, high))| {
+        let turn = if column < facts.own_columns() { Turn::Range } else { Turn::JoinedRange };
+        (turn, Filter::Between { column, low, high })
+    };
+    let flags = scope.widened(input).into_iter().flat_map(|widened| widened.flags.clone());
+    let flags = flags.map(|column| (Turn::Flag, Filter::Between { column, low: 1, high: 1 }));
+    let mut filters = ranges.map(range).chain(flags).collect_vec();
+    for predicate in &facts.predicates {
+        let bound = scope.bind(&in_turn(predicate.clone()), &facts.columns)?;
+        let is_joined = bound.columns().iter().any(|&column| column >= facts.own_columns());
+        filters.push((Turn::of(predicate, is_joined, scope), Filter::Predicate(bound)));
     }
+    let filters = filters.into_iter().sorted_by_key(|it| it.0).map(|(_, filter)| filter).collect();
     let (columns, layout) =
         facts.columns.iter().cloned().enumerate().filter(|(_, it)| wanted.contains(it)).unzip();
     Ok((Step::Scan { input, filters, columns }, layout))
 }
 
-/// Those that may fail go last, as written, behind whatever was put there to guard them.
-fn cost(predicate: &Expr, scope: &Scope) -> u8 {
-    match predicate {
-        _ if scope.may_fail(predicate) => 3,
-        Expr::Like(_) | Expr::SimilarTo(_) => 2,
-        _ => columns_of([predicate]).iter().any(|column| scope.type_of(column).is_string()).into(),
+/// The order of a scan's filters: the cheapest first, and so a table's own columns before those that must be gathered.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Range,
+    Numbers,
+    Texts,
+    JoinedRange,
+    Joined,
+    Pattern,
+    /// Nearly all rows have their partners.
+    Flag,
+    /// These go last, as written, behind whatever was put there to guard them.
+    Fallible,
+}
+
+impl Turn {
+    fn of(predicate: &Expr, is_joined: bool, scope: &Scope) -> Self {
+        match predicate {
+            _ if scope.may_fail(predicate) => Self::Fallible,
+            Expr::Like(_) | Expr::SimilarTo(_) => Self::Pattern,
+            _ if is_joined => Self::Joined,
+            _ if columns_of([predicate]).iter().any(|column| scope.type_of(column).is_string()) => {
+                Self::Texts
+            }
+            _ => Self::Numbers,
+        }
     }
 }
 

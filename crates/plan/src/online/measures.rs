@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
+use ballpark_catalog::LongestText;
 use ballpark_finalize::Aggregate;
 use ballpark_sql::columns::{branches, scale_of};
 use ballpark_sql::{Obstacle, Planned, obstacle};
@@ -15,12 +16,28 @@ use datafusion::logical_expr::{Expr, cast, lit, when};
 
 use super::algebra::{Expander, Expansion, Factor, Terms};
 use super::chain::Chain;
-use super::ends::{Spans, Summed, ends_of};
+use super::ends::{Spans, Summed, UNBOUNDED, ends_of, showable};
 use super::monotone::Monotone;
-use super::ranges::distinct;
+use super::ranges::{distinct, expected_rows};
 use super::scope::Scope;
 
+const FEW_GROUPS: f64 = 30e3;
 const MANY_GROUPS: f64 = 100e3;
+/// Even if the exact percentiles come from the same pass. Otherwise many groups are too many.
+const MOST_HISTOGRAMS: f64 = 1e6;
+pub const TOO_MANY_HISTOGRAMS: &str = "it wants percentiles of too many groups to keep a histogram of each";
+
+/// A nested query estimates a distinct count from the pairs of a group and a value, at some 10 µs a pair. Beyond so many
+/// pairs in a scan of so many rows, the exact count from a set for each group comes sooner than such an estimate.
+const FEW_PAIRS: f64 = 30e3;
+const FEW_ROWS: f64 = 1e6;
+/// Analysts filter by a column's busiest values, which may have this share of its rows however rare its usual value is.
+const BUSY_SHARE: f64 = 0.02;
+/// The values that groups keep all meet at the coordinator. More are left to the exact-only path, which spreads them over the workers.
+pub const MOST_KEPT_BYTES: f64 = 512e6;
+const MOST_VALUES_OF_A_BITMAP: u64 = 1 << 24;
+/// A text of many values that is no longer than this most likely ends in digits, and so is kept as a number.
+const LONGEST_REFERENCE: u32 = 12;
 
 /// What is summed over the joined rows, and by what.
 #[derive(Clone)]
@@ -33,7 +50,7 @@ pub struct Sums {
     pub distributions: Vec<(Expr, usize)>,
     /// For each measure that does more than count rows.
     pub summed: BTreeMap<usize, Summed>,
-    expected_groups: f64,
+    pub expected_groups: f64,
 }
 
 #[derive(Clone, PartialEq)]
@@ -43,6 +60,10 @@ pub enum Measure {
     Keys(Terms),
     Min(Expr),
     Max(Expr),
+    /// These three are as in [the worker plan](crate::Measure).
+    Distinct(Expr, Option<(i64, i64)>),
+    Percentile(crate::Percentile),
+    Deviations(Expr, usize),
 }
 
 impl Sums {
@@ -78,12 +99,12 @@ impl Sums {
             expected_groups: groups.iter().map(|key| expected_values(key, scope)).product(),
         };
         let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
-        let has_extreme = sums.measures.iter().any(|it| matches!(it, Measure::Min(_) | Measure::Max(_)));
+        let has_extreme = sums.measures.iter().any(|it| !matches!(it, Measure::Sum(_) | Measure::Keys(_)));
         if sums.counted_key.is_some() && (has_extreme || !sums.distributions.is_empty()) {
             return obstacle("it has COUNT(DISTINCT) beside MIN, MAX or a percentile");
         }
-        if !sums.distributions.is_empty() && sums.has_many_groups() {
-            return obstacle("it wants percentiles of too many groups to keep a histogram of each");
+        if !sums.distributions.is_empty() && sums.expected_groups > MOST_HISTOGRAMS {
+            return obstacle(TOO_MANY_HISTOGRAMS);
         }
         Ok((sums, aggregates))
     }
@@ -95,6 +116,30 @@ impl Sums {
 
     pub fn has_many_groups(&self) -> bool {
         self.expected_groups > MANY_GROUPS
+    }
+
+    /// A measure of `value`, which is `column` or NULL, if that column's distinct values are best counted with a set for each group.
+    fn sets(&self, (column, value): (&Expr, Expr), chain: &Chain, scope: &Scope) -> Option<Measure> {
+        let ((input, at), of) = (scope.stored(column)?, scope.type_of(column));
+        let (facts, rows) = (scope.facts(input), expected_rows(chain.driver, scope));
+        let combinations = self.expected_groups * expected_values(column, scope);
+        let (pairs, scanned) = (rows.min(combinations), scope.facts(chain.driver).scanned_rows());
+        let is_short =
+            |&(low, high): &(i64, i64)| low <= high && high.abs_diff(low) < MOST_VALUES_OF_A_BITMAP;
+        let range = facts.range(at).filter(|_| of.is_signed_integer()).filter(is_short);
+        let bytes = match range {
+            Some((low, high)) => f64::min(4.0 * rows, self.expected_groups * high.abs_diff(low) as f64 / 8.0),
+            None if multiplies_rows(chain) => return None,
+            None if of.is_signed_integer() => 8.0 * pairs,
+            None if of == DataType::Utf8View => {
+                let (table, stored) = facts.origin(at);
+                let longest = table.segments.summary::<LongestText>(stored).0;
+                pairs * if longest <= LONGEST_REFERENCE { 4.0 } else { f64::from(longest) }
+            }
+            None => return None,
+        };
+        let are_many = scanned > FEW_ROWS && rows.max(BUSY_SHARE * scanned).min(combinations) > FEW_PAIRS;
+        (are_many && bytes <= MOST_KEPT_BYTES).then_some(Measure::Distinct(value, range))
     }
 
     fn sum(&mut self, terms: Option<Terms>) -> Planned<usize> {
@@ -110,30 +155,46 @@ impl Sums {
         let argument = if matches!(name, "sum" | "count") { unfloated(argument, scope) } else { argument };
         let data_type = scope.type_of(argument);
         let scale = scale_of(&data_type);
+        let filtered = || filter.map_or(Ok(argument.clone()), |it| when(it.clone(), argument.clone()).end());
 
         match (name, call.params.distinct) {
             ("quantile_cont" | "quantile_disc", false) if data_type.is_numeric() => {
                 let [Expr::Literal(ScalarValue::Float64(Some(p)), _)] = rest else { return unknown() };
                 let count = self.sum(expander.expand(argument).present.times(&passed))?;
-                let wanted = (cast(argument.clone(), DataType::Float64), count);
+                let wanted = (argument.clone(), count);
                 let distribution = number(&mut self.distributions, wanted);
-                Ok(Aggregate::Percentile { distribution, p: if p.is_sign_negative() { 1.0 + p } else { *p } })
+                Ok(Aggregate::Percentile {
+                    distribution,
+                    p: if p.is_sign_negative() { 1.0 + p } else { *p },
+                    exact: None,
+                })
             }
             ("quantile_cont" | "quantile_disc", _) => {
                 obstacle("it takes a percentile of times, or of distinct values")
             }
             _ if !rest.is_empty() => unknown(),
+            // The exact answer then takes a second pass, so this is only for groups that a small sample can tell of.
+            ("first_value" | "last_value", false) if self.expected_groups <= FEW_GROUPS => {
+                Ok(Aggregate::Withheld)
+            }
             ("count", true) if is_key_or_null(argument, chain, scope) => {
                 self.counted_key = chain.shard_keys.first().cloned();
                 let present = expander.presence(argument).times(&passed).ok_or_else(too_long)?;
                 Ok(Aggregate::Count(number(&mut self.measures, Measure::Keys(present))))
             }
+            ("count", true) if let Some(sets) = self.sets((argument, filtered()?), chain, scope) => {
+                let measure = number(&mut self.measures, sets);
+                let range = showable(scope, |scope| scope.span(argument)).filter(|_| data_type.is_integer());
+                // Doubles hold every integer only up to 2^53.
+                let range = range.filter(|(low, high)| high.max(-low) < 9e15);
+                let rows = scope.stored(argument).map(|(input, _)| scope.facts(input).table_rows());
+                Ok(Aggregate::Distinct {
+                    measure,
+                    ceiling: range.map(|(low, high)| high - low + 1.0).or(rows),
+                })
+            }
             ("min" | "max", _) if scale.is_some() || data_type.is_floating() => {
-                let value = match filter {
-                    Some(filter) => when(filter.clone(), argument.clone()).end()?,
-                    None => argument.clone(),
-                };
-                let span = scope.span(argument);
+                let (value, span) = (filtered()?, showable(scope, |scope| scope.span(argument)));
                 Ok(match name {
                     "min" => Aggregate::Min {
                         measure: number(&mut self.measures, Measure::Min(value)),
@@ -145,7 +206,14 @@ impl Sums {
                     },
                 })
             }
-            ("min" | "max", _) => obstacle("it takes MIN or MAX of something other than a number"),
+            // The least value serves as any, and is the same whichever way the rows were read.
+            ("min" | "max" | "any_value", _) if is_plainly_ordered(&data_type) => {
+                let extreme = if name == "max" { Measure::Max } else { Measure::Min };
+                Ok(Aggregate::Provisional { measure: number(&mut self.measures, extreme(filtered()?)) })
+            }
+            ("min" | "max", _) => {
+                obstacle("it takes MIN or MAX of something other than a number, a time or a text")
+            }
             (_, true) => {
                 obstacle("a sample tells only how many distinct values the largest table's shard key has")
             }
@@ -172,9 +240,11 @@ impl Sums {
                         scale,
                         offset: 0.0,
                         is_squared: false,
+                        mixes_rows: false,
                     },
                 );
-                Ok(Aggregate::Sum { sum, count, scale, ends: ends_of(argument, &Spans::new(), scope) })
+                let ends = showable(scope, |scope| Some(ends_of(argument, &Spans::new(), scope)));
+                Ok(Aggregate::Sum { sum, count, scale, ends: ends.unwrap_or(UNBOUNDED) })
             }
             ("var" | "var_pop" | "stddev" | "stddev_pop", false) => {
                 let (centred, scale) = centre(argument, expander).ok_or_else(too_long)?;
@@ -189,6 +259,7 @@ impl Sums {
                     scale: scale.unwrap_or(0),
                     offset,
                     is_squared: false,
+                    mixes_rows: false,
                 };
                 self.summed.extend([(squares, Summed { is_squared: true, ..plain.clone() }), (sum, plain)]);
                 Ok(Aggregate::Variance {
@@ -198,6 +269,7 @@ impl Sums {
                     scale,
                     of_sample: !name.ends_with("_pop"),
                     root: name.starts_with("stddev"),
+                    deviations: None,
                 })
             }
             _ => unknown(),
@@ -214,6 +286,11 @@ fn unfloated<'a>(value: &'a Expr, scope: &Scope) -> &'a Expr {
     if *cast.field.data_type() == DataType::Float64 && digits.is_some_and(fits) { &cast.expr } else { value }
 }
 
+pub fn is_plainly_ordered(of: &DataType) -> bool {
+    use DataType::{Date32, Timestamp};
+    of.is_numeric() || of.is_string() || matches!(of, Date32 | Timestamp(..))
+}
+
 fn is_key_or_null(value: &Expr, chain: &Chain, scope: &Scope) -> bool {
     match value {
         Expr::Case(case) => {
@@ -225,12 +302,20 @@ fn is_key_or_null(value: &Expr, chain: &Chain, scope: &Scope) -> bool {
 
 /// A key is computed, as a year or a price band is, in order to have few values.
 pub fn expected_values(key: &Expr, scope: &Scope) -> f64 {
-    let is_known = scope.stored(scope.uncast(key)).is_some() || Monotone::of(key, scope).is_some();
-    distinct(key, scope).min(if is_known { f64::MAX } else { 30.0 })
+    match scope.stored(scope.uncast(key)) {
+        _ if Monotone::of(key, scope).is_some() => distinct(key, scope),
+        // One segment may have only a few of a text's values.
+        Some((input, at)) => {
+            let (facts, (table, stored)) = (scope.facts(input), scope.facts(input).origin(at));
+            let read = facts.scanned_rows() / facts.table_rows().max(1.0);
+            distinct(key, scope).max(table.distinct[stored].count() * read)
+        }
+        None => distinct(key, scope).min(30.0),
+    }
 }
 
 /// Where `item` is in `list`, which gains it if it is new.
-fn number<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+pub fn number<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|known| *known == item).unwrap_or_else(|| {
         list.push(item);
         list.len() - 1
@@ -241,7 +326,19 @@ fn too_long() -> Obstacle {
     Obstacle("one of its aggregates has too many terms".into())
 }
 
-fn finite_span(value: &Expr, scope: &Scope) -> Option<(f64, f64)> {
+pub fn multiplies_rows(chain: &Chain) -> bool {
+    chain.links.iter().any(|link| link.fans_out || multiplies_rows(&link.right))
+}
+
+pub fn as_float(value: &Expr, scope: &Scope) -> Expr {
+    if scope.type_of(value) == DataType::Float64 {
+        value.clone()
+    } else {
+        cast(value.clone(), DataType::Float64)
+    }
+}
+
+pub fn finite_span(value: &Expr, scope: &Scope) -> Option<(f64, f64)> {
     scope.span(value).filter(|(low, high)| low <= high && (high - low).is_finite())
 }
 
@@ -267,6 +364,7 @@ fn centre(argument: &Expr, expander: &Expander) -> Option<(Expansion, Option<u32
             return Some((Expansion { value, present }, Some(scale)));
         }
     }
-    let float = cast(argument.clone(), DataType::Float64) - lit(offset);
+    let float = as_float(argument, scope);
+    let float = if offset == 0.0 { float } else { float - lit(offset) };
     Some((expander.expand(&float), None))
 }

@@ -3,26 +3,32 @@
 //! ```text
 //! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`, `regression`)
 //! projection  some of those tables replaced by a projection, where the rest of the plan is then cheaper
+//! widen       partners that each row has one of, made further columns of the table with their keys (by `edges`)
 //! ranges      predicates as ranges of stored integers; segments pruned
 //! pilot       filters that are to be tried on the data, after which the query is planned again
 //! chain       the driver, the order of the joins, and the shape of each (by `sizes` and `source`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
+//! one_pass    further measures, for the aggregates whose sums do not give every digit
 //! by_key      the same where each shard key is aggregated first
 //! summary     the same where a join's right side is
-//! design      which rows are read sooner, and how much the others can add (by `ends`)
+//! firsts      the extremes and first rows of shard keys, for those two
+//! design      which rows are read sooner, and how much the others can add (by `ends` and `stored_sizes`)
 //! fold        those sums taken below the joins, where that saves work
-//! lower       names to column numbers: the recipe
+//! lower       names to column numbers: the worker plan
 //! ```
 //!
 //! Any step may meet an [`Obstacle`]. That is never an error: the query then runs exactly, and says why.
 
 mod algebra;
+mod asof;
 mod by_key;
 mod chain;
 mod design;
 mod domain;
+mod edges;
 mod ends;
 mod explain;
+pub(crate) mod firsts;
 mod flatten;
 mod fold;
 pub(crate) mod key_listing;
@@ -30,15 +36,19 @@ mod lower;
 mod measures;
 mod monotone;
 mod naming;
+mod one_pass;
 mod pilot;
 mod projection;
+mod quotients;
 mod ranges;
 mod regression;
 mod rows;
 mod scope;
 mod sizes;
 mod source;
+mod stored_sizes;
 mod summary;
+mod widen;
 mod zeros;
 
 use std::collections::HashSet;
@@ -47,12 +57,12 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
-use ballpark_finalize::{Finish, MOST_GROUPS, Unmatched};
+use ballpark_finalize::{Aggregate, Finish, MOST_GROUPS, Unmatched};
 use ballpark_sql::{Input, Planned, Reference, obstacle};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 
-use crate::{Expected, KeyOfAGroup, OnlinePlan, Source};
+use crate::{Avoided, Expected, KeyOfAGroup, OnlinePlan};
 use chain::Chain;
 use design::Design;
 use flatten::Query;
@@ -63,6 +73,8 @@ pub use projection::{defined_by, wishes};
 pub use ranges::segments_of;
 use scope::Scope;
 pub use summary::{Decorrelated, is_float};
+use widen::Tree;
+pub use widen::WideSource;
 
 /// With the plan comes the reason why its exact answer takes a second pass, if it does.
 pub fn plan(
@@ -70,7 +82,7 @@ pub fn plan(
     inputs: &[Input],
     schema: SchemaRef,
     snapshot: &Snapshot,
-    avoided: &[Source],
+    avoided: &Avoided,
 ) -> Planned<(OnlinePlan, Option<&'static str>)> {
     plan_knowing(logical, inputs, schema, snapshot, avoided, Vec::new())
 }
@@ -80,15 +92,11 @@ fn plan_knowing(
     inputs: &[Input],
     schema: SchemaRef,
     snapshot: &Snapshot,
-    avoided: &[Source],
+    avoided: &Avoided,
     known: Vec<Measured>,
 ) -> Planned<(OnlinePlan, Option<&'static str>)> {
-    let mut scope = Scope::default();
+    let mut scope = Scope::on(snapshot, avoided);
     scope.measured.clone_from(&known);
-    (scope.avoided, scope.partitions) = (avoided.to_vec(), snapshot.partitions);
-    scope.readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64).max(1);
-    scope.copied_bytes =
-        snapshot.tables.values().map(|table| table.bytes()).max().unwrap_or(0) / scope.readers;
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     let as_written = query.clone();
     let required = query.leave_out_unmatched(&scope);
@@ -96,7 +104,21 @@ fn plan_knowing(
     let loses_digits = query.has_regression.then_some("sums of products of floats lose digits");
     let alternatives = projection::alternatives(&query.block, &query.read_from_rows(), &scope, snapshot);
     let plan_with = |substitutions: &[Substitution]| {
-        laid_out(query.clone(), substitutions, inputs.into(), schema.clone(), scope.clone())
+        let (mut query, mut inputs, mut scope) = (query.clone(), inputs.to_vec(), scope.clone());
+        substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
+        if let Some((query, trees, scope)) = widen::restated(&query, &scope)
+            && let Ok(plan) = laid_out(query, (substitutions, &trees), inputs.clone(), schema.clone(), scope)
+        {
+            return Ok(plan);
+        }
+        let trees = widen::trees(&query.block, &query.read_from_rows(), &scope);
+        // A widening may change the driver, and so lose a shard key that the query is aggregated by.
+        let widened = (!trees.is_empty()).then(|| {
+            laid_out(query.clone(), (substitutions, &trees), inputs.clone(), schema.clone(), scope.clone())
+        });
+        widened
+            .filter(Result::is_ok)
+            .unwrap_or_else(|| laid_out(query, (substitutions, &[]), inputs, schema.clone(), scope))
     };
     // On a tie, the tables are read as they are.
     let mut best = plan_with(&[]);
@@ -130,31 +152,34 @@ fn plan_knowing(
         logical: logical.clone(),
         inputs: inputs.into(),
         snapshot: snapshot.clone(),
-        avoided: avoided.into(),
+        avoided: avoided.clone(),
         known,
     });
     let second_pass = plan.finish.needs_second_pass().or(leaves_out).or(loses_digits);
     Ok((plan, second_pass))
 }
 
-/// The plan that reads these projections, and its cost.
+/// The plan of a query in which those projections have been put, and which widens these trees. With it comes its cost.
 fn laid_out(
     mut query: Query,
-    substitutions: &[Substitution],
+    (substitutions, trees): (&[Substitution], &[Tree]),
     mut inputs: Vec<Input>,
     schema: SchemaRef,
     mut scope: Scope,
 ) -> Planned<(OnlinePlan, f64)> {
-    substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
-    // Narrowing takes out the tests of one table.
+    // Narrowing takes out the tests of one table, and a widening takes out its joins.
     let with_all_tests = query.clone();
     ranges::narrow(&mut query.block, &mut scope);
-    scope.joint_predicates.clone_from(&query.block.predicates);
-    let joined_rows = sizes::joined_rows(&query.block, &scope);
-    let pilot = Pilot::of(&query.block, &scope)?;
     let singled_out = naming::singled_out(&with_all_tests, &scope);
     let singled_out_by_groups = naming::singled_out_by_groups(&query, &scope);
+    let pilot = Pilot::of(&query.block, trees, &scope)?;
+    trees.iter().for_each(|tree| widen::absorb(tree, &mut query.block, &mut inputs, &mut scope));
+    scope.joint_predicates.clone_from(&query.block.predicates);
+    let joined_rows = sizes::joined_rows(&query.block, &scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
+    if scope.inputs.iter().any(|(&input, facts)| facts.is_dealt && input != chain.driver) {
+        return obstacle("only the table that is sampled can be read dealt");
+    }
     let key_of_a_group = chain.key_of_a_group(&query.groups, &scope).filter(|_| query.by_key.is_none());
     // The keys that have no partner are one group, if it is the partner's key that groups them.
     let groups_are_keys = key_of_a_group.is_some_and(|key| match key {
@@ -169,7 +194,7 @@ fn laid_out(
     // Columns are seldom independent, so the one with fewer values counts for their square root.
     let pairs_with_last_key =
         values().skip(1).map(|other| last.max(other) * last.min(other).sqrt()).fold(last, f64::max);
-    let (mut sums, over_keys, aggregates) = match query.by_key {
+    let (mut sums, over_keys, mut aggregates) = match query.by_key {
         None => summary::sums((&query.groups, &query.aggregates), &chain, &scope)
             .map(|(sums, all)| (sums, None, all))?,
         Some(by_key) => {
@@ -178,13 +203,22 @@ fn laid_out(
             (sums, Some(over_keys), all)
         }
     };
+    if over_keys.is_none() && !query.has_regression {
+        one_pass::add_exact_measures((&mut sums, &mut aggregates), &query.aggregates, &chain, &scope);
+    }
+    let ranked = over_keys.as_ref().map_or(&sums, |outer| &outer.sums);
+    if ranked.has_many_groups()
+        && aggregates.iter().any(|it| matches!(it, Aggregate::Percentile { exact: None, .. }))
+    {
+        return obstacle(measures::TOO_MANY_HISTOGRAMS);
+    }
     let expected = Expected {
         groups: query.groups.iter().map(|key| ranges::distinct(key, &scope)).product(),
         passing: ranges::expected_rows(chain.driver, &scope)
             / scope.facts(chain.driver).scanned_rows().max(1.0),
     };
-    let design =
-        Design::of(&chain, over_keys.as_ref().map_or(&sums, |outer| &outer.sums), singled_out, &scope);
+    let summed = over_keys.as_ref().map_or(&sums, |outer| &outer.sums);
+    let design = Design::of(&chain, summed, expected, singled_out, &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
     chain.settle_sources(sums.can_be_shuffled() && !chain.has_summary(), &scope);
@@ -196,29 +230,35 @@ fn laid_out(
         );
     }
     fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
-    let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
-    let mut recipe = lower::recipe(&chain, &sums, &inputs, &scope)?;
+    let mut finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
+    let mut worker_plan = lower::worker_plan(&chain, &sums, &inputs, &scope)?;
+    finish.hides_order = !substitutions.is_empty();
+    finish.unbounded = design.limits.unbounded();
     let by_key =
         over_keys.is_some().then(|| "sum the rows of each shard key, and aggregate those sums".into());
     if let Some(outer) = over_keys {
-        recipe = lower::over_keys(recipe, outer, &mut scope)?;
+        worker_plan = lower::over_keys(worker_plan, outer, &mut scope)?;
     }
-    recipe.key_values = query.groups.iter().map(|key| ranges::distinct(key, &scope) as u64).collect();
-    design.apply(&mut recipe, groups_are_keys, &scope)?;
-    recipe.sizings[recipe.rows.driver()].units.span_loads = key_of_a_group.is_some();
+    worker_plan.key_values = query.groups.iter().map(|key| ranges::distinct(key, &scope) as u64).collect();
+    if by_key.is_none() {
+        worker_plan.periods = monotone::periods(&query.groups, chain.driver, &scope);
+    }
+    design.apply(&mut worker_plan, groups_are_keys, &scope)?;
+    worker_plan.sizings[worker_plan.rows.driver()].units.span_loads = key_of_a_group.is_some();
     let taken = substitutions.iter().map(|it| it.explain(&inputs));
     let explanation = taken
-        .chain(explain::explain(&chain, &recipe, &scope))
+        .chain(explain::explain(&chain, &worker_plan, &scope))
         .chain(by_key)
         .chain(design.explain(&scope))
         .collect();
-    let are_keys_long = scope.facts(chain.driver).has_long_keys();
+    let is_unshuffled = scope.facts(chain.driver).is_unshuffled();
+    let partners = trees.iter().flat_map(|tree| tree.inputs().skip(1).map(|partner| (partner, tree.root)));
     let plan = OnlinePlan {
         projections: substitutions.iter().map(|it| it.projection.clone()).collect(),
-        absorbed: substitutions.iter().flat_map(Substitution::absorbed).collect(),
+        absorbed: partners.chain(substitutions.iter().flat_map(Substitution::absorbed)).collect(),
         pilot,
         finish,
-        recipe,
+        worker_plan,
         explanation,
         segments: scope.columns.into_segments(),
         limits: design.limits,
@@ -231,9 +271,11 @@ fn laid_out(
         most_values,
         pairs_with_last_key,
         joined_rows,
+        is_unshuffled,
         singled_out_by_groups,
     };
-    let cost = projection::cost(&plan, are_keys_long);
+    // A count from sets is usable only once all is read, where one of a projection's shard key has true estimates.
+    let cost = projection::cost(&plan) * if plan.worker_plan.counts_sets() { 4.0 } else { 1.0 };
     Ok((plan, cost))
 }
 

@@ -4,13 +4,17 @@
 //! turned into a range of the column by bisection, which cannot disagree with it at the edges.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use ballpark_sql::columns::facts::Range;
+use ballpark_sql::columns::facts::{Range, intersect};
 use ballpark_sql::columns::scale_of;
 use ballpark_sql::dialect::{DAY, Period, TIMESTAMP, arithmetic};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
 
 use super::scope::Scope;
+use crate::Periods;
+
+/// Every task carries the list of them.
+const MOST_PERIODS: f64 = 200.0;
 
 pub struct Monotone {
     pub input: usize,
@@ -104,6 +108,28 @@ impl Monotone {
         }
         low
     }
+}
+
+/// Those of the `groups` that are a few periods of one of the driver's times.
+pub fn periods(groups: &[Expr], driver: usize, scope: &Scope) -> Vec<Periods> {
+    let of_key = |(key, expr): (usize, &Expr)| {
+        let is_time = [DataType::Date32, TIMESTAMP].contains(&scope.type_of(expr));
+        let of =
+            Monotone::of(expr, scope).filter(|it| is_time && it.input == driver && !it.stages.is_empty())?;
+        let (mut first, last) = intersect(scope.facts(driver).range(of.column)?, of.domain);
+        if of.distinct((first, last)) > MOST_PERIODS {
+            return None;
+        }
+        let mut values = Vec::new();
+        while first <= last {
+            let value = of.apply(first)?;
+            let stored = of.preimage((value, value));
+            values.push((value.try_into().ok()?, stored));
+            first = stored.1.checked_add(1)?;
+        }
+        Some(Periods { key, column: of.column, values })
+    };
+    groups.iter().enumerate().filter_map(of_key).collect()
 }
 
 fn cast_stages(from: &DataType, to: &DataType) -> Option<Vec<Stage>> {

@@ -2,6 +2,7 @@
 //!
 //! A load shuffles rows that have no key, and those of one key. No stored value can depend on that order, but a query can: it may
 //! name the ids that a `LIMIT` gave. Such a query's units are [scattered](crate::Units::are_scattered), however large its table is.
+//! A table that is read from a projection is exempt, since no `LIMIT` gives its rows in that order.
 
 use std::collections::{HashMap, HashSet};
 
@@ -55,8 +56,9 @@ pub fn singled_out_by_groups(query: &Query, scope: &Scope) -> Inputs {
 
 fn told_apart_by<'a>(columns: impl Iterator<Item = &'a Column>, scope: &Scope) -> Inputs {
     let columns: HashSet<_> = columns.filter_map(|it| scope.stored(&it.clone().into())).collect();
+    let columns = columns.into_iter().filter(|&(input, _)| !scope.facts(input).is_order_hidden);
     // Rows that were shuffled together have the same shard key.
-    let columns = columns.into_iter().filter(|&(input, at)| scope.facts(input).table.shard_key != Some(at));
+    let columns = columns.filter(|&(input, at)| scope.facts(input).table.shard_key != Some(at));
     let combinations = columns.map(|(input, at)| (input, scope.facts(input).distinct(at).ceil()));
     let combinations = combinations.into_grouping_map().product().into_iter();
     combinations
@@ -64,7 +66,7 @@ fn told_apart_by<'a>(columns: impl Iterator<Item = &'a Column>, scope: &Scope) -
         .fold(0, |inputs, (input, _)| inputs | 1 << input)
 }
 
-fn expressions(block: &Block) -> Vec<&Expr> {
+pub fn expressions(block: &Block) -> Vec<&Expr> {
     let attached = block.attached.iter().flat_map(|it| {
         it.on.iter().chain(it.summary.iter().flat_map(ByKey::reads)).chain(expressions(&it.block))
     });

@@ -8,6 +8,8 @@
 //! - **Between which values their join keys lie**, if the table is small enough to read whole. That range is exact, and
 //!   crosses joins like one that the query states. So a filter on a dimension rules out segments of its facts.
 //!
+//! The tables of a widened driver have no order to be decided, so one of them is tried only if its range could do that.
+//!
 //! The new plan may have a pilot too, for a table that those ranges have only now narrowed. What a pilot reads
 //! depends on the snapshot alone, so a query that is resumed comes to the same plan.
 
@@ -28,7 +30,8 @@ use super::lower::scan;
 use super::monotone::Monotone;
 use super::plan_knowing;
 use super::scope::Scope;
-use crate::{OnlinePlan, Source, Step};
+use super::widen::{Partner, Tree};
+use crate::{Avoided, OnlinePlan, Step};
 
 /// No plan for fewer rows than this is bad enough to pay for a round trip.
 const LEAST_ROWS: f64 = 200e3;
@@ -73,14 +76,14 @@ pub(super) struct Origin {
     pub logical: LogicalPlan,
     pub inputs: Vec<Input>,
     pub snapshot: Snapshot,
-    pub avoided: Vec<Source>,
+    pub avoided: Avoided,
     pub known: Vec<Measured>,
 }
 
 /// Of the rows of one input that pass its filters.
 #[derive(Clone, Debug)]
 pub struct Measured {
-    input: usize,
+    pub input: usize,
     table: String,
     rows: f64,
     ranges: Vec<(usize, Range)>,
@@ -106,12 +109,20 @@ impl Observation {
 
 impl Pilot {
     /// Once each table has its own predicates, and before any is moved above a join.
-    pub(super) fn of(block: &Block, scope: &Scope) -> Planned<Self> {
+    pub(super) fn of(block: &Block, trees: &[Tree], scope: &Scope) -> Planned<Self> {
         let mut pilot = Self::default();
-        let largest = scope.inputs.iter().max_by_key(|(_, facts)| facts.scanned_rows() as u64);
+        let is_partner = |input: usize| trees.iter().any(|tree| tree.inputs().skip(1).contains(&input));
+        let scanned = scope.inputs.iter().filter(|(input, _)| !is_partner(**input));
+        let largest = scanned.max_by_key(|(_, facts)| facts.scanned_rows() as u64);
         let Some((&largest, _)) = largest.filter(|(_, facts)| facts.scanned_rows() >= LEAST_ROWS) else {
             return Ok(pilot);
         };
+        let of_the_largest = trees.iter().filter(|tree| tree.root == largest).flat_map(|tree| &tree.partners);
+        let may_prune = |it: &Partner| {
+            scope.facts(it.edge.child).scanned_rows() <= WHOLE_ROWS && it.may_prune(largest, scope)
+        };
+        let needless = of_the_largest.filter(|it| !may_prune(it)).map(|it| it.edge.child);
+        let needless = needless.chain([largest]).collect_vec();
         let keys = join_keys(block).into_iter().filter_map(|key| Monotone::of(key, scope));
         let keys = keys.map(|key| (key.input, key.column)).unique().into_group_map();
         for (&input, facts) in &scope.inputs {
@@ -123,7 +134,7 @@ impl Pilot {
             // The statistics tell well enough how many rows lie in a range, but not where their other keys lie.
             let tells = !facts.predicates.is_empty()
                 || keys.iter().any(|key| facts.ranges.keys().any(|column| column != key));
-            if input == largest || rows == 0.0 || facts.passing.is_some() || !tells {
+            if needless.contains(&input) || rows == 0.0 || facts.passing.is_some() || !tells {
                 continue;
             }
             let reader = |list: &Selected| PilotScan::reader_of(list.partition, scope.partitions);
@@ -159,14 +170,15 @@ impl OnlinePlan {
     /// A group that lies within one key is certain once it is met. But a sum over such groups must allow for the others,
     /// so in a block that `is_pooled` they are scaled up like any.
     pub(crate) fn make_a_block(&mut self, is_pooled: bool) {
-        (self.recipe.keeps_replicates, self.pilot.block) = (true, Some(is_pooled));
-        let shuffled = self.recipe.shuffled().map(|(_, right)| right.rows.driver());
-        for driver in shuffled.into_iter().chain([self.recipe.rows.driver()]) {
-            self.recipe.sizings[driver].units.are_scattered |= self.singled_out_by_groups >> driver & 1 == 1;
+        let plan = &mut self.worker_plan;
+        (plan.keeps_replicates, self.pilot.block) = (true, Some(is_pooled));
+        let shuffled = plan.shuffled().map(|(_, right)| right.rows.driver());
+        for driver in shuffled.into_iter().chain([plan.rows.driver()]) {
+            plan.sizings[driver].units.are_scattered |= self.singled_out_by_groups >> driver & 1 == 1;
         }
         if is_pooled {
             self.key_of_a_group = None;
-            self.recipe.sizings.iter_mut().for_each(|sizing| sizing.units.are_groups = false);
+            self.worker_plan.sizings.iter_mut().for_each(|sizing| sizing.units.are_groups = false);
         }
     }
 
@@ -183,7 +195,7 @@ impl OnlinePlan {
                 true => (passed, ranges.collect()),
                 false => (passed.max(1.0) / found.read.max(1) as f64 * all as f64, Vec::new()),
             };
-            Measured { input: *input, table: self.recipe.inputs[*input].table.clone(), rows, ranges }
+            Measured { input: *input, table: self.worker_plan.inputs[*input].table.clone(), rows, ranges }
         };
         let known = known.iter().cloned().chain(self.pilot.scans.iter().zip(observations).map(measured));
         let (mut plan, second_pass) =

@@ -39,7 +39,7 @@ pub fn segments_of(table: &Arc<Table>, filters: &[Expr]) -> datafusion::error::R
     Ok(scope.columns.into_segments()[0].iter().cloned().collect())
 }
 
-fn distribute(block: &mut Block, scope: &mut Scope) {
+pub fn distribute(block: &mut Block, scope: &mut Scope) {
     for predicate in std::mem::take(&mut block.predicates) {
         let reads = scope.inputs_of(&predicate);
         match block.tables.iter().find(|&&input| reads & !(1 << input) == 0) {

@@ -1,5 +1,7 @@
 //! Flattens the part of a plan below its aggregation: scans, filters and joins.
 
+use ballpark_finalize::Outline;
+use ballpark_sql::asof::inequality;
 use ballpark_sql::columns::{Inputs, is_strict};
 use ballpark_sql::{
     NESTED, Planned, Reference, SUBQUERY, constants, null_keys, obstacle, reason_against, substitute,
@@ -11,7 +13,8 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::by_key::is_grouped;
+use super::asof;
+use super::by_key::{ByKey, is_grouped};
 use super::flatten::{Attached, Block, Flattener, equality};
 use crate::JoinKind;
 
@@ -37,7 +40,9 @@ impl Flattener<'_> {
                 let Some(Reference { input, table }) = first_use else { return obstacle(SUBQUERY) };
                 let columns = self.scope.add_input(*input, &self.inputs[*input].alias, table);
                 self.scope.facts_mut(*input).name = scan.table_name.table().into();
-                Ok((Block { tables: vec![*input], ..Block::default() }, columns))
+                let picked =
+                    scan.projection.as_ref().map(|it| it.iter().map(|&at| columns[at].clone()).collect());
+                Ok((Block { tables: vec![*input], ..Block::default() }, picked.unwrap_or(columns)))
             }
             LogicalPlan::SubqueryAlias(alias) => self.rows_of(&alias.input, as_set),
             LogicalPlan::Sort(sort) if sort.fetch.is_none() => self.rows_of(&sort.input, as_set),
@@ -91,6 +96,7 @@ impl Flattener<'_> {
     /// A join to the groups of a subquery, which are on this side.
     fn join_to_groups(&mut self, join: &Join, is_left: bool) -> Planned<Rows> {
         let kind = match (join.join_type, is_left) {
+            _ if ballpark_sql::asof::is_one(join) => return obstacle(NESTED),
             _ if join.null_aware || join.null_equality == NullEquality::NullEqualsNull => {
                 return obstacle(NESTED);
             }
@@ -139,7 +145,36 @@ impl Flattener<'_> {
         }
     }
 
+    /// An EXISTS or an IN that is a value, as a left join to the distinct keys of its subquery.
+    fn marked(&mut self, join: &Join) -> Planned<Rows> {
+        let ((mut block, mut columns), (mut inner, filled)) =
+            (self.rows(&join.left)?, self.rows_of(&join.right, true)?);
+        let (schema, inside) = (join.left.schema().join(join.right.schema())?, inner.inputs());
+        let (both, mut on) = ([&columns[..], &filled].concat(), Vec::new());
+        for condition in join.on.iter().map(|(a, b)| a.clone().eq(b.clone())).chain(join.filter.clone()) {
+            on.extend(self.conditions(substitute(&condition, &schema, &both)?));
+        }
+        inner.predicates.extend(on.extract_if(.., |it| self.scope.inputs_of(it) & !inside == 0));
+        let keys = self.keys_of(&on, inside).into_iter().map(|(_, key)| self.scope.uncast(key).clone());
+        let keys = keys.collect_vec();
+        let is_plain =
+            |key: &Expr| self.scope.stored(key).is_some() && !self.scope.type_of(key).is_floating();
+        let minds_nulls = join.null_aware || join.null_equality == NullEquality::NullEqualsNull;
+        if keys.is_empty() || keys.len() < on.len() || minds_nulls || !keys.iter().all(is_plain) {
+            return obstacle(SUBQUERY);
+        }
+        columns.push(keys[0].clone().is_not_null());
+        self.note_optional(JoinKind::Left, inside);
+        let outline = Outline { keys: keys.clone(), ..Outline::default() };
+        let summary = Some(ByKey { groups: keys, aggregates: Vec::new(), outline });
+        block.attached.push(Attached { kind: JoinKind::Left, block: inner, on, summary });
+        Ok((block, columns))
+    }
+
     fn join(&mut self, join: &Join) -> Planned<Rows> {
+        if join.join_type == JoinType::LeftMark {
+            return self.marked(join);
+        }
         if is_grouped(&join.left) || is_grouped(&join.right) {
             return self.join_to_groups(join, !is_grouped(&join.right));
         }
@@ -159,6 +194,7 @@ impl Flattener<'_> {
         for condition in keys.chain(join.filter.clone()) {
             on.extend(self.conditions(substitute(&condition, &schema, &both)?));
         }
+        asof::require_two_sides(&on, self.scope)?;
         let never_null = |(a, b)| [a, b].into_iter().all(|key| self.is_never_null(key, [&left.0, &right.0]));
         if join.null_aware && !on.iter().all(|condition| equality(condition).is_some_and(never_null)) {
             return obstacle("one unread NULL could empty its NOT IN; NOT EXISTS has no such rule");
@@ -183,7 +219,8 @@ impl Flattener<'_> {
             return Ok((block, both));
         }
         let filled = match (kind, self.keys_of(&on, other.inputs())) {
-            (JoinKind::Left, keys) => {
+            (JoinKind::Left, mut keys) => {
+                keys.extend(on.iter().filter_map(inequality).map(|time| (&*time.left, &*time.right)));
                 filled.into_iter().map(|it| null_if_unmatched(it, &keys)).try_collect()?
             }
             (_, keys) if lists_keys => filled.iter().map(|it| self.own_key(it, &keys)).try_collect()?,

@@ -143,7 +143,8 @@ pub fn sieves(it: &Attached, input: usize, joined: Inputs, predicates: &[Expr], 
     };
     let nulls = |column: &Expr| {
         let (of, at) = scope.stored(column)?;
-        Some(scope.facts(of).table.segments.summary::<Nulls>(at).0).filter(|_| !scope.facts(of).optional)
+        let facts = scope.facts(of);
+        (!facts.optional && at < facts.own_columns()).then(|| facts.table.segments.summary::<Nulls>(at).0)
     };
     let worst = |key: &Expr| match repeats_as(key) {
         Some((_, false)) => most(key),
@@ -194,8 +195,9 @@ fn most_pairs_of_a_key(input: usize, joined: Inputs, predicates: &[Expr], scope:
 
 /// How many rows one value of a stored column can have. Zero for anything else.
 fn repeats(key: &Expr, scope: &Scope) -> f64 {
-    match scope.stored(scope.uncast(key)) {
-        Some((of, at)) => scope.facts(of).table.segments.summary::<Repeats>(at).0,
+    match scope.stored(scope.uncast(key)).map(|(of, at)| (scope.facts(of), at)) {
+        Some((facts, at)) if at < facts.own_columns() => facts.table.segments.summary::<Repeats>(at).0,
+        Some((facts, at)) => facts.table_rows() - facts.distinct(at),
         None => 0.0,
     }
 }

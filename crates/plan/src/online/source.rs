@@ -2,25 +2,25 @@
 //!
 //! Only a small one goes to every worker: a small table is cached there, and the few rows that a filter leaves of a
 //! large one are broadcast. Any other is partitioned among the workers by key. Where rows have many partners, a sample
-//! of the right side will do, and so one such join may be shuffled instead.
+//! of the right side will do, and so one such join may be shuffled instead. A broadcast is paid for by every reader, so on a
+//! large cluster it gives way to those two sooner.
 
 use arrow::datatypes::DataType;
-use ballpark_sql::Scalar;
 use ballpark_sql::columns::Inputs;
-use ballpark_storage::positions_agree;
+use ballpark_sql::{Planned, obstacle};
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, cast, lit};
 
+use super::asof;
 use super::chain::{Chain, Link, Shape};
+use super::ranges::expected_rows;
 use super::scope::Scope;
-use crate::{DIRECTORY_SPARSEST, JoinKind, Source, Step};
+use crate::{JoinKind, Source};
 
 /// The most that each worker keeps of one table, across queries.
 pub const CACHED_ROWS: f64 = 8e6;
 const CACHED_BYTES: u64 = 256 << 20;
-/// The most that each worker keeps of a table that it holds as a directory.
-const SOUGHT_BYTES: u64 = 1 << 30;
 /// So few that each worker may as well index them afresh for each query.
 pub const TRIFLING_ROWS: f64 = 30e3;
 /// The most that are sent to every worker, where there is another way.
@@ -34,17 +34,31 @@ const PARTITIONED_SHARE: f64 = 0.25;
 const DEAR_ROWS: (f64, f64) = (2e6, 1.0 / 16.0);
 /// The most rows that a worker is asked to index. A shuffle can spill them.
 const OWNED_ROWS: f64 = 64e6;
+/// With so few readers, a broadcast's plain intervals and key filters are worth whatever it moves.
+const FEW_READERS: u64 = 8;
+/// About what a row takes as it is broadcast, and as it is packed for one owner.
+const BROADCAST_ROW_BYTES: f64 = 36.0;
+const PACKED_ROW_BYTES: f64 = 8.0;
+/// The further stages and calls of a join at owners cost as much as broadcasting so many bytes, and so many for each reader.
+const OWNERS_BYTES: (f64, f64) = (64e6, 1e6);
 
 impl Chain {
-    /// Once the folds are known: broadcasts the sides that they have made small, and shuffles the largest of those that
-    /// are better sampled.
+    /// Once the folds are known: broadcasts the sides that they have made small, unless the readers are too many for that,
+    /// and shuffles the largest of those that are better sampled.
     pub fn settle_sources(&mut self, can_be_shuffled: bool, scope: &Scope) {
         for link in &mut self.links {
             if link.shape == Shape::Lookup(Source::Partitioned) && link.is_better_gathered(scope) {
                 link.shape = Shape::Lookup(Source::Gathered);
             }
         }
-        let after_aligned = self.links.iter_mut().rev().take_while(|link| link.shape != Shape::Aligned);
+        let left_rows = expected_rows(self.driver, scope);
+        let first = self.links.iter().rposition(|link| link.shape == Shape::Aligned).map_or(0, |at| at + 1);
+        for link in &mut self.links[first..] {
+            if link.is_dear_to_broadcast(left_rows, scope) {
+                link.shape = Shape::Lookup(Source::Partitioned);
+            }
+        }
+        let after_aligned = self.links[first..].iter_mut().rev();
         let candidates = after_aligned.filter(|link| can_be_shuffled && link.is_better_shuffled(scope));
         if let Some(link) = candidates.max_by_key(|link| link.right_rows as u64) {
             link.shape = Shape::Lookup(Source::Shuffled);
@@ -66,22 +80,43 @@ impl Link {
         if self.can_be_cached(scope) {
             return Source::Cached;
         }
-        let is_sought = self.seek_by_shard_key(scope);
-        if !is_sought && (self.is_better_gathered(scope) || scope.avoids(Source::Partitioned)) {
+        if self.is_better_gathered(scope) || scope.avoids(Source::Partitioned) {
             return Source::Gathered;
         }
         // A table with no literal in it may be held in memory, for all queries.
-        if !self.fans_out
-            && !self.is_mostly_filtered_out(scope)
-            && (is_sought || !self.prefers_a_shuffle(scope))
-        {
+        if !self.fans_out && !self.is_mostly_filtered_out(scope) && !self.prefers_a_shuffle(scope) {
             self.filter_after_joining(scope);
         }
-        if is_sought { Source::Sought } else { Source::Partitioned }
+        Source::Partitioned
+    }
+
+    /// The right side of an ASOF JOIN must reach every worker whole.
+    pub fn choose_source_of_versions(&mut self, scope: &mut Scope) -> Planned<Source> {
+        let is_small = self.right_rows <= GATHERED_ROWS && !scope.avoids(Source::Gathered);
+        if is_small && !self.can_be_cached(scope) {
+            Ok(Source::Gathered)
+        } else if self.fits_every_worker(scope) {
+            Ok(Source::Cached)
+        } else {
+            obstacle("the right side of its ASOF JOIN is too large for every worker to hold")
+        }
     }
 
     fn is_better_gathered(&self, scope: &Scope) -> bool {
         self.keys.is_empty() || self.right_rows <= GATHERED_ROWS && !scope.avoids(Source::Gathered)
+    }
+
+    /// Whether it is to be broadcast, though it could go to owners, and moving both sides there once costs less.
+    fn is_dear_to_broadcast(&self, left_rows: f64, scope: &Scope) -> bool {
+        let may_move = self.shape == Shape::Lookup(Source::Gathered)
+            && !self.keys.is_empty()
+            && !asof::is_among(&self.conditions)
+            && !scope.avoids(Source::Partitioned);
+        // Each partition is folded by itself, and only the readers merge what is left of them.
+        let rows = self.right.rows.min(self.right_rows * f64::from(scope.partitions));
+        let readers = scope.readers as f64;
+        let to_owners = PACKED_ROW_BYTES * (left_rows + rows) + OWNERS_BYTES.0 + OWNERS_BYTES.1 * readers;
+        may_move && scope.readers > FEW_READERS && BROADCAST_ROW_BYTES * rows * readers > to_owners
     }
 
     fn is_better_shuffled(&self, scope: &Scope) -> bool {
@@ -99,12 +134,18 @@ impl Link {
         !scope.avoids(Source::Shuffled) && (self.fans_out || is_too_large || scope.avoids(Source::Gathered))
     }
 
+    fn fits_every_worker(&self, scope: &Scope) -> bool {
+        let inside = self.right.inputs();
+        scope.facts_of(inside).map(|facts| facts.table_rows()).sum::<f64>() <= CACHED_ROWS
+            && stored_bytes(inside, scope) <= CACHED_BYTES
+            && !(self.gathers() || scope.avoids(Source::Cached))
+    }
+
     fn can_be_cached(&mut self, scope: &mut Scope) -> bool {
         let inside = self.right.inputs();
         let tables = || scope.facts_of(inside);
-        let (rows, bytes) =
-            (tables().map(|facts| facts.table_rows()).sum::<f64>(), stored_bytes(inside, scope));
-        if self.gathers() || rows > CACHED_ROWS || bytes > CACHED_BYTES || scope.avoids(Source::Cached) {
+        let rows = tables().map(|facts| facts.table_rows()).sum::<f64>();
+        if !self.fits_every_worker(scope) {
             return false;
         }
         // An index is kept across queries only if their literals are not in it.
@@ -113,24 +154,6 @@ impl Link {
             self.right_rows <= TRIFLING_ROWS.min(GATHERED_SHARE * rows) && !scope.avoids(Source::Gathered);
         rows <= TRIFLING_ROWS
             || !self.fans_out && (unfiltered || !is_selective && self.filter_after_joining(scope))
-    }
-
-    /// Puts the right side's shard key first, if the table may be small as a directory. It is copied to every
-    /// worker, once for all queries.
-    fn seek_by_shard_key(&mut self, scope: &Scope) -> bool {
-        let Some(shard_key) = scope.facts(self.right.driver).shard_key() else { return false };
-        let by = self.keys.iter().position(|(left, right)| {
-            scope.uncast(right) == shard_key
-                && positions_agree(&scope.type_of(left), &scope.type_of(shard_key))
-        });
-        let bytes = stored_bytes(self.right.inputs(), scope);
-        let is_cheap = bytes <= scope.copied_bytes || bytes <= CACHED_BYTES && !scope.avoids(Source::Cached);
-        let pays = is_cheap
-            && self.right_rows > GATHERED_ROWS
-            && !self.fans_out
-            && !self.is_mostly_filtered_out(scope);
-        let fits = bytes <= SOUGHT_BYTES && !self.gathers() && !scope.avoids(Source::Sought);
-        by.filter(|_| fits && (pays || must_seek(scope))).map(|by| self.keys.swap(0, by)).is_some()
     }
 
     fn is_mostly_filtered_out(&self, scope: &Scope) -> bool {
@@ -159,7 +182,7 @@ impl Link {
         }
         let facts = scope.facts_mut(self.right.driver);
         for (column, (low, high)) in std::mem::take(&mut facts.stated) {
-            let of = facts.table.schema.field(column).data_type();
+            let of = facts.data_type(column);
             let value = |stored: i64| match *of {
                 DataType::Decimal128(precision, scale) => {
                     lit(ScalarValue::Decimal128(Some(stored.into()), precision, scale))
@@ -173,25 +196,6 @@ impl Link {
         self.right_rows = facts.table_rows();
         true
     }
-}
-
-/// Seeking costs ten times what a partitioned lookup does. So a side stays sought only if the statistics say that what
-/// is read of it will make a directory: one dense integer key, and columns with few values.
-pub fn is_worth_seeking(rows: &Step, keys: &[Scalar], scope: &Scope) -> bool {
-    let (Step::Scan { input, filters, columns }, [_]) = (rows, keys) else { return must_seek(scope) };
-    let facts = scope.facts(*input);
-    let suits = |&column: &usize| match facts.table.schema.field(column).data_type() {
-        of if facts.table.shard_key == Some(column) => {
-            let places = facts.stored_range(column).map_or(u64::MAX, |(low, high)| high.abs_diff(low));
-            of.is_signed_integer() && places < DIRECTORY_SPARSEST * facts.table.rows()
-        }
-        of => !of.is_floating() && facts.distinct(column) < f64::from(u16::MAX) / 2.0,
-    };
-    filters.is_empty() && columns.iter().all(suits) || must_seek(scope)
-}
-
-fn must_seek(scope: &Scope) -> bool {
-    scope.avoids(Source::Gathered) && (scope.avoids(Source::Shuffled) || scope.avoids(Source::Partitioned))
 }
 
 fn stored_bytes(inputs: Inputs, scope: &Scope) -> u64 {

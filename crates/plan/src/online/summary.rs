@@ -20,6 +20,7 @@ use itertools::Itertools;
 use super::algebra::{Factor, Terms};
 use super::by_key::{ByKey, from_sums, is_a_sum};
 use super::chain::Chain;
+use super::firsts::Firsts;
 use super::flatten::{Attached, Block, Flattener, Query};
 use super::measures::{Measure, Sums};
 use super::ranges::distinct;
@@ -35,6 +36,7 @@ pub struct Summary {
     pub of: ByKey,
     /// Each after the column that holds it. The first counts the key's rows.
     pub sums: Vec<(Expr, Terms)>,
+    pub firsts: Firsts,
     /// The same for the aggregates, and then for that count.
     pub values: Vec<(Expr, Expr)>,
 }
@@ -105,7 +107,8 @@ fn uncast(expr: &Expr) -> (&Expr, Option<&DataType>) {
 impl Summary {
     /// `rows` is the side that it aggregates, which is aligned.
     pub fn new(of: ByKey, rows: &Chain, scope: &mut Scope) -> Planned<Self> {
-        let (sums, aggregates) = Sums::of(&of.groups, &of.aggregates, rows, scope)?;
+        let (firsts, summed, calls) = of.split(scope);
+        let (sums, aggregates) = Sums::of(&of.groups, &calls, rows, scope)?;
         let has_many_keys = rows.shard_keys.first().is_some_and(|key| distinct(key, scope) >= LEAST_KEYS);
         if !has_many_keys || sums.counted_key.is_some() || !aggregates.iter().all(is_a_sum) {
             return obstacle(NESTED);
@@ -119,12 +122,12 @@ impl Summary {
             named.push((scope.define("sum of a key".into(), of, rows.inputs()), terms));
         }
         let columns = named.iter().map(|it| it.0.clone()).collect_vec();
-        let mut values = Vec::new();
-        for (column, aggregate) in of.outline.aggregates.iter().zip(&aggregates) {
+        let mut values = firsts.columns.iter().map(|it| (it.clone(), it.clone())).collect_vec();
+        for (column, aggregate) in summed.iter().zip(&aggregates) {
             values.push((column.clone(), from_sums(aggregate, &columns, scope.type_of(column))?));
         }
         values.push((scope.define("rows of a key".into(), EXACT_SUM, rows.inputs()), columns[0].clone()));
-        Ok(Self { of, sums: named, values })
+        Ok(Self { of, sums: named, firsts, values })
     }
 }
 

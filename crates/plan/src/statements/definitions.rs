@@ -8,37 +8,95 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::{DataType, Field, Schema};
-use ballpark_catalog::{Snapshot, Table};
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{
+    Change, Definition, Retention, Snapshot, TEMPORARY_SCHEMA, Table, TableReplacement, is_temporary,
+    schema_granted_by, stored_name,
+};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::library::column_types;
 use ballpark_sql::shorthand::text_of;
 use ballpark_sql::{
-    column_type_name, names_in, normalize, require_same_relation, require_writable, table_name,
+    column_type_name, names_in, normalize, parts_of, require_same_relation, require_writable, resolve,
+    resolve_new,
 };
 use ballpark_storage::{LogicalType, local_unless_instant, stored_field};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
-use datafusion::sql::sqlparser::ast::{
-    self, ColumnOption, CreateTable, CreateTableOptions, ObjectName, SqlOption,
-};
+use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateTableOptions, ObjectName, SqlOption};
 
-use crate::Statement;
+use super::primary_key;
+use crate::{Statement, Write};
 
-/// The table or view that a statement creates, changes or drops, if the snapshot's viewer may.
+/// The table or view that a statement changes or drops, if the snapshot's viewer may.
 pub fn target(name: &ObjectName, snapshot: &Snapshot) -> Result<String> {
-    let table = table_name(name)?;
+    permitted(resolve(name, snapshot)?, name, snapshot)
+}
+
+/// The same for one that it creates.
+pub fn new_target(name: &ObjectName, is_temporary: bool, snapshot: &Snapshot) -> Result<String> {
+    let stored = match (parts_of(name)?, &snapshot.search_path.temporary) {
+        _ if !is_temporary => resolve_new(name, snapshot)?,
+        ((schema, table), Some(own)) if schema.as_ref().is_none_or(|it| it == TEMPORARY_SCHEMA) => {
+            stored_name(own, &table)
+        }
+        (_, Some(_)) => return Err(Error::user(Code::BadSql, "a temporary table is named with no schema")),
+        (_, None) => {
+            let message = "only a PostgreSQL connection has temporary tables; create private.NAME instead";
+            return Err(Error::user(Code::Unsupported, message));
+        }
+    };
+    permitted(stored, name, snapshot)
+}
+
+/// The same for the name that RENAME TO gives. It is in the schema of the `old` one.
+pub fn renamed_target(old: &str, name: &ObjectName, snapshot: &Snapshot) -> Result<String> {
+    let schemas = &snapshot.access.schemas;
+    let stored = match parts_of(name)? {
+        (None, table) => snapshot.stored_name_of(&stored_name(schemas.split(old).0, &table)),
+        _ => resolve_new(name, snapshot)?,
+    };
+    if schemas.split(&stored).0 != schemas.split(old).0 {
+        return Err(Error::user(
+            Code::Unsupported,
+            "a renaming keeps the schema; copy a table to another with CREATE TABLE AS",
+        ));
+    }
+    let stored = permitted(stored, name, snapshot)?;
+    snapshot.latest_access().require_no_new_readers(old, &stored).map(|()| stored)
+}
+
+/// With OR REPLACE, if there is a table of that name.
+pub fn replacement(
+    create: &CreateTable,
+    table: &Definition,
+    snapshot: &Snapshot,
+) -> Result<Option<Box<TableReplacement>>> {
+    let Some(old) = snapshot.tables.get(&table.name).filter(|_| create.or_replace) else { return Ok(None) };
+    if !is_temporary(&old.name) && is_temporary(&resolve(&create.name, snapshot)?) {
+        let (schema, name) = snapshot.access.schemas.split(&old.name);
+        let advice =
+            format!("write CREATE OR REPLACE TEMP TABLE for the first, or {schema}.{name} for the second");
+        return Err(Error::user(Code::BadSql, format!("the temporary table {name} hides another; {advice}")));
+    }
+    Ok(Some(TableReplacement::new(old, table.clone(), snapshot.version).into()))
+}
+
+/// `table` is the stored name of `name`.
+fn permitted(table: String, name: &ObjectName, snapshot: &Snapshot) -> Result<String> {
+    if schema_granted_by(&table).is_some() {
+        return Err(Error::user(
+            Code::BadSql,
+            format!("{table} stands for a whole schema in grants; choose another name"),
+        ));
+    }
     require_writable(&table, snapshot)?;
     let mut last = name.0.last().and_then(|part| part.as_ident()).into_iter();
     last.try_for_each(|it| require_same_relation(it, snapshot)).map(|()| table)
 }
 
 pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Statement> {
-    let refuse = |what: &str| Err(Error::user("unsupported", what));
-    if create.external || create.temporary || create.or_replace {
-        return refuse("a table cannot be external or temporary, nor take the place of another");
-    }
-    let mut options = create.columns.iter().flat_map(|column| &column.options);
-    if !create.constraints.is_empty() || options.any(|option| option.option != ColumnOption::Null) {
-        return refuse("constraints and defaults are not enforced, so they cannot be declared");
+    let refuse = |what: &str| Err(Error::user(Code::Unsupported, what));
+    if create.external {
+        return refuse("a table cannot be external");
     }
 
     let has_other_precision = |column: &ast::ColumnDef| {
@@ -53,16 +111,30 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
     for (column, data_type) in create.columns.iter().zip(column_types(&create.columns)?) {
         let name = normalize(&column.name);
         if fields.iter().any(|field| *field.name() == name) {
-            return Err(Error::user("bad_sql", format!("the column {name} is declared twice")));
+            return Err(Error::user(Code::BadSql, format!("the column {name} is declared twice")));
         }
-        fields.push(declared(column, data_type));
+        let mut field = declared(column, data_type);
+        for option in &column.options {
+            if let ast::ColumnOption::Default(value) = &option.option {
+                field = super::write::default_of(value, &field, snapshot)?.given_to(field);
+            }
+        }
+        fields.push(field);
     }
     if fields.is_empty() {
-        return Err(Error::user("bad_sql", "a table needs at least one column"));
+        return Err(Error::user(Code::BadSql, "a table needs at least one column"));
     }
     let schema = ballpark_storage::stored_schema(&Schema::new(fields))?;
 
-    let (name, (shard_key, time_column)) = (target(&create.name, snapshot)?, layout(create, &schema)?);
+    let key = primary_key::declared(create, &schema)?;
+    let name = new_target(&create.name, create.temporary, snapshot)?;
+    let (shard_key, time_column) = layout(create, &schema)?;
+    let table = Definition { name, schema, shard_key, time_column }.keyed_by(&key)?;
+    if let Some(replacement) = replacement(create, &table, snapshot)? {
+        let (change, outcome) = (Change::ReplaceTable(replacement), format!("created {}", table.name));
+        return Ok(Statement::Write(Write::Define { change, outcome }.into()));
+    }
+    let Definition { name, schema, shard_key, time_column } = table;
     Ok(Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists: create.if_not_exists })
 }
 
@@ -77,13 +149,16 @@ fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
 pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, Option<usize>)> {
     let understood = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
+        .or_replace(create.or_replace && !create.if_not_exists)
+        .temporary(create.temporary)
         .columns(create.columns.clone())
+        .constraints(create.constraints.clone())
         .table_options(create.table_options.clone())
         .query(create.query.clone());
     if understood.build().to_string() != create.to_string() {
-        let form = "CREATE TABLE [IF NOT EXISTS] name, its columns or AS SELECT, and WITH (options)";
+        let form = "CREATE [OR REPLACE] [TEMPORARY] TABLE [IF NOT EXISTS] name, its columns or AS SELECT, and WITH (options)";
         return Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             format!("this statement has more than is supported, which is {form}"),
         ));
     }
@@ -93,7 +168,10 @@ pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, O
 /// The column that each of these options names.
 pub fn options(create: &CreateTable, schema: &Schema, names: [&str; 2]) -> Result<[Option<usize>; 2]> {
     let refusal = || {
-        Error::user("unsupported", format!("the options are WITH ({} = COLUMN)", names.join(" = COLUMN, ")))
+        Error::user(
+            Code::Unsupported,
+            format!("the options are WITH ({} = COLUMN)", names.join(" = COLUMN, ")),
+        )
     };
     let options = match &create.table_options {
         CreateTableOptions::None => &[][..],
@@ -115,7 +193,7 @@ fn column_named(value: &ast::Expr, schema: &Schema) -> Result<usize> {
         other => text_of(other),
     };
     name.and_then(|name| schema.index_of(&name).ok())
-        .ok_or_else(|| Error::user("unknown_column", format!("{value} is not one of the table's columns")))
+        .ok_or_else(|| Error::user(Code::UnknownColumn, format!("{value} is not one of the table's columns")))
 }
 
 pub fn show_tables(snapshot: &Snapshot) -> Result<Statement> {
@@ -123,15 +201,13 @@ pub fn show_tables(snapshot: &Snapshot) -> Result<Statement> {
     let column = |of: fn(&Table) -> Option<usize>| {
         texts(tables().map(|table| of(table).map(|at| table.schema.field(at).name().clone())))
     };
-    let total = |of: fn(&ballpark_storage::SegmentInfo) -> u64| -> ArrayRef {
-        let sums =
-            tables().map(|table| table.segments.iter().map(|stored| of(&stored.info) as i64).sum::<i64>());
-        Arc::new(Int64Array::from_iter_values(sums))
+    let total = |of: fn(&Table) -> u64| -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(tables().map(|table| of(table) as i64)))
     };
     listing(vec![
-        ("name", texts(tables().map(|table| Some(table.name.clone())))),
-        ("rows", total(|segment| segment.rows)),
-        ("bytes", total(|segment| segment.bytes)),
+        ("name", texts(tables().map(|table| Some(snapshot.shown_name(&table.name))))),
+        ("rows", total(Table::rows)),
+        ("bytes", total(Table::bytes)),
         ("shard_key", column(|table| table.shard_key)),
         ("time_column", column(|table| table.time_column)),
     ])
@@ -147,14 +223,22 @@ pub fn show_views(snapshot: &Snapshot) -> Result<Statement> {
 
 pub fn describe(table: &Table) -> Result<Statement> {
     let fields = || table.schema.fields().iter();
-    let role = |at| match (table.shard_key == Some(at), table.time_column == Some(at)) {
-        (true, true) => Some("shard key, time column".into()),
-        (true, false) => Some("shard key".into()),
-        (false, true) => Some(match &table.retention {
-            Some(retention) => format!("time column, kept for {retention}"),
+    let key = ballpark_storage::primary_key(&table.schema);
+    let role = |at| {
+        let in_key = key.iter().position(|&column| column == at).map(|place| match key.len() {
+            1 => "primary key".into(),
+            all => format!("primary key ({} of {all})", place + 1),
+        });
+        let shards = (table.shard_key == Some(at)).then(|| "shard key".into());
+        let times = (table.time_column == Some(at)).then(|| match &table.retention {
+            Some(Retention { interval, max_gap_days: Some(days) }) => {
+                format!("time column, kept for {interval}, max_gap {days} days")
+            }
+            Some(Retention { interval, .. }) => format!("time column, kept for {interval}"),
             None => "time column".into(),
-        }),
-        (false, false) => None,
+        });
+        let roles: Vec<String> = [in_key, shards, times].into_iter().flatten().collect();
+        (!roles.is_empty()).then(|| roles.join(", "))
     };
     listing(vec![
         ("column_name", texts(fields().map(|field| Some(field.name().clone())))),
@@ -167,11 +251,11 @@ pub fn lines(name: &str, lines: Vec<String>) -> Result<Statement> {
     listing(vec![(name, texts(lines.into_iter().map(Some)))])
 }
 
-fn texts(values: impl Iterator<Item = Option<String>>) -> ArrayRef {
+pub fn texts(values: impl Iterator<Item = Option<String>>) -> ArrayRef {
     Arc::new(StringViewArray::from_iter(values))
 }
 
-fn listing(columns: Vec<(&str, ArrayRef)>) -> Result<Statement> {
+pub fn listing(columns: Vec<(&str, ArrayRef)>) -> Result<Statement> {
     let columns = columns.into_iter().map(|(name, array)| (name, array, true));
     Ok(Statement::Listing(RecordBatch::try_from_iter_with_nullable(columns)?))
 }

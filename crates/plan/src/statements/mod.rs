@@ -4,19 +4,22 @@
 //! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
 
 mod definitions;
+mod primary_key;
 mod projection;
+mod schemas;
+mod versions;
 mod write;
 
 use std::time::SystemTime;
 
 use ballpark_catalog::{Definition, Snapshot, Table};
-use ballpark_error::{Error, Result};
-use ballpark_sql::{Typed, barrier, parse, quoted, table_name};
+use ballpark_error::{Code, Error, Result};
+use ballpark_sql::{Typed, absolute, barrier, parse, qualified, resolve};
 use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
-use crate::{ExactPlan, Source, Statement, nested, paths};
+use crate::{Avoided, ExactPlan, Statement, nested, paths};
 pub use projection::{spelled, wishes};
-pub use write::{column_of_type, condition, with_units};
+pub use write::{TextColumns, column_of_type, condition, with_units};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.
 pub fn check_limits(sql: &str) -> Result<()> {
@@ -27,14 +30,6 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
     plan_avoiding(&Avoided::default(), sql, snapshot, SystemTime::now())
 }
 
-/// What a plan is to do without.
-#[derive(Clone, Default)]
-pub struct Avoided {
-    /// A join's right side comes from one of these only where no other will do, whatever the sizes.
-    pub sources: Vec<Source>,
-    pub estimates: bool,
-}
-
 /// `now` is what a query's `now()` stands for. It must be the same in every plan of one query, on any coordinator.
 pub fn plan_avoiding(
     avoided: &Avoided,
@@ -42,9 +37,12 @@ pub fn plan_avoiding(
     snapshot: &Snapshot,
     now: SystemTime,
 ) -> Result<Statement> {
+    if let Some(statement) = versions::plan(sql, snapshot) {
+        return statement;
+    }
     match projection::plan(sql, snapshot) {
         Some(write) => Ok(Statement::Write(write?.into())),
-        None => plan_statement(parse::parse(sql)?, sql, snapshot, avoided, now),
+        None => plan_statement(parsed(sql, snapshot)?, sql, snapshot, avoided, now),
     }
 }
 
@@ -63,13 +61,17 @@ pub fn plan_cautiously(
     sql: &str,
     snapshot: &Snapshot,
     now: SystemTime,
-    code: &str,
+    code: Code,
 ) -> Result<Option<ExactPlan>> {
     paths::cautious(&typed(sql, snapshot)?.at(now), code)
 }
 
+fn parsed(sql: &str, snapshot: &Snapshot) -> Result<ast::Statement> {
+    parse::prepared(qualified(parse::as_written(sql)?, snapshot)?)
+}
+
 fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
-    let mut statement = parse::parse(sql)?;
+    let mut statement = parsed(sql, snapshot)?;
     while let ast::Statement::Explain { statement: inner, .. } = statement {
         statement = *inner;
     }
@@ -77,7 +79,7 @@ fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
     Typed::new(query, sql, snapshot)
 }
 
-fn plan_query(query: &Typed, avoided: &[Source]) -> Result<Statement> {
+fn plan_query(query: &Typed, avoided: &Avoided) -> Result<Statement> {
     if barrier::is_in(&query.logical) {
         return paths::exact(query, barrier::REASON).map(Statement::Exact);
     }
@@ -99,9 +101,7 @@ fn plan_statement(
             paths::exact(&Typed::new(query, sql, snapshot)?.at(now), "none were asked for")
                 .map(Statement::Exact)
         }
-        ast::Statement::Query(query) => {
-            plan_query(&Typed::new(query, sql, snapshot)?.at(now), &avoided.sources)
-        }
+        ast::Statement::Query(query) => plan_query(&Typed::new(query, sql, snapshot)?.at(now), avoided),
         ast::Statement::Explain { analyze, statement, .. }
             if matches!(*statement, ast::Statement::Query(_)) =>
         {
@@ -117,26 +117,36 @@ fn plan_statement(
         ref changing if write::is_one(changing) => Ok(Statement::Write(write::plan(sql, snapshot)?.into())),
         ast::Statement::CreateTable(create) => definitions::create_table(&create, snapshot),
         ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
-            Ok(Statement::DropTable { name: definitions::target(&names[0], snapshot)?, if_exists })
+            match definitions::target(&names[0], snapshot) {
+                Err(error) if if_exists && error.code == Code::UnknownSchema => Ok(Statement::Write(
+                    crate::Write::Nothing { outcome: format!("there is no {}", names[0]) }.into(),
+                )),
+                name => Ok(Statement::DropTable { name: name?, if_exists }),
+            }
         }
+        ast::Statement::CreateSchema { .. }
+        | ast::Statement::Drop { object_type: ObjectType::Schema, .. } => {
+            Ok(Statement::Write(schemas::plan(&statement, snapshot)?.into()))
+        }
+        ast::Statement::ShowSchemas { .. } => definitions::lines("name", snapshot.listed_schemas()),
         ast::Statement::ShowTables { .. } => definitions::show_tables(snapshot),
         ast::Statement::ShowViews { .. } => definitions::show_views(snapshot),
         ast::Statement::ExplainTable { table_name: name, .. } => {
-            let name = table_name(&name)?;
+            let name = resolve(&name, snapshot)?;
             snapshot.require_read(&name)?;
             if !snapshot.views.contains_key(&name) {
                 return definitions::describe(snapshot.table(&name)?);
             }
-            let schema = plan_exactly(&format!("SELECT * FROM {}", quoted(&name)), snapshot, "")?.schema;
+            let schema = plan_exactly(&format!("SELECT * FROM {}", absolute(&name)), snapshot, "")?.schema;
             definitions::describe(&Table::new(
                 0,
                 Definition { name, schema, shard_key: None, time_column: None },
             ))
         }
         _ => Err(Error::user(
-            "unsupported",
-            "Ballpark runs SELECT, EXPLAIN SELECT, INSERT, UPDATE, DELETE, CREATE, ALTER and DROP (one at a time), SHOW \
-             TABLES, SHOW VIEWS, SHOW PROJECTIONS and DESCRIBE, and nothing else; for files, use `ballpark load` or `ballpark export`",
+            Code::Unsupported,
+            "Ballpark runs SELECT, EXPLAIN SELECT, INSERT, UPDATE, DELETE, MERGE, TRUNCATE, CREATE, ALTER, DROP, RESTORE and UNDROP (one at a time), SHOW \
+             TABLES, SHOW VIEWS, SHOW SCHEMAS, SHOW PROJECTIONS and DESCRIBE, and nothing else; for files, use `ballpark load` or `ballpark export`",
         )),
     }
 }

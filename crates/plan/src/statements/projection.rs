@@ -5,18 +5,21 @@
 //! SELECT e.at, e.revenue, q.cost FROM events e LEFT JOIN quotes q ON q.id = e.quote_id
 //! ```
 
-use ballpark_catalog::{Change, ProjectionChange, ProjectionDefinition, Snapshot};
-use ballpark_error::{Error, Result};
-use ballpark_sql::{Obstacle, Typed, parse, quoted, table_name};
+use ballpark_catalog::{Change, ProjectionChange, ProjectionDefinition, Snapshot, is_earlier_version};
+use ballpark_error::{Code, Error, Result};
+use ballpark_sql::{Obstacle, Typed, parse, qualified, quoted, table_name};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, ObjectType};
 use itertools::Itertools;
 
 use super::definitions::options;
+use crate::Avoided;
 use crate::Write;
 use crate::online::{self};
 
 const FORMS: &str = "the forms are CREATE PROJECTION [IF NOT EXISTS] name [WITH (shard_key = COLUMN, cluster_by = COLUMN)] \
                      AS SELECT columns FROM table [LEFT JOIN ...], and DROP PROJECTION [IF EXISTS] name";
+
+const DEALT: &str = "WITH (dealt = true)";
 
 /// `None` for any other statement. The parser knows these forms only for tables.
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Option<Result<Write>> {
@@ -29,7 +32,7 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Option<Result<Write>> {
 
 fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     let exists = |name: &String| snapshot.projections.contains_key(name);
-    let (change, outcome) = match parse::parse(sql)? {
+    let (change, outcome) = match qualified(parse::parse(sql)?, snapshot)? {
         ast::Statement::CreateTable(create) => match table_name(&create.name)? {
             name if create.if_not_exists && exists(&name) => {
                 return Ok(Write::SameLayout { outcome: format!("{name} exists") });
@@ -48,23 +51,36 @@ fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
                 name => (ProjectionChange::Drop { name: name.clone() }, format!("dropped {name}")),
             }
         }
-        _ => return Err(Error::user("bad_sql", FORMS)),
+        _ => return Err(Error::user(Code::BadSql, FORMS)),
     };
     Ok(Write::Define { change: Change::Projection(change), outcome })
 }
 
 fn definition(create: &CreateTable, sql: &str, snapshot: &Snapshot) -> Result<ProjectionDefinition> {
     let query = create.query.clone().filter(|_| create.columns.is_empty() && create.constraints.is_empty());
-    let typed = Typed::new(query.ok_or_else(|| Error::user("bad_sql", FORMS))?, sql, snapshot)?;
+    let typed = Typed::new(query.ok_or_else(|| Error::user(Code::BadSql, FORMS))?, sql, snapshot)?;
+    if reads_the_past(&typed) {
+        return Err(Error::user(Code::Unsupported, "a projection cannot read an earlier version"));
+    }
     let plan = typed.simplified()?;
-    let definition = online::defined_by(&plan, &typed.inputs)
-        .map_err(|Obstacle(why)| Error::user("unsupported", format!("this cannot be a projection: {why}")))?;
+    let definition = online::defined_by(&plan, &typed.inputs).map_err(|Obstacle(why)| {
+        Error::user(Code::Unsupported, format!("this cannot be a projection: {why}"))
+    })?;
+    if create.table_options.to_string().eq_ignore_ascii_case(DEALT) {
+        let table = snapshot.table(&definition.table)?;
+        return match definition.joins.is_empty() && definition.columns.len() == table.schema.fields().len() {
+            true => Ok(ProjectionDefinition::dealt(definition.table)),
+            false => {
+                Err(Error::user(Code::Unsupported, format!("the form is {DEALT} AS SELECT * FROM table")))
+            }
+        };
+    }
     let [shard_key, cluster_by] = options(create, plan.schema().as_arrow(), ["shard_key", "cluster_by"])?;
     if cluster_by.is_some_and(|at| {
         let of = plan.schema().field(at).data_type();
         !of.is_integer() && !of.is_temporal()
     }) {
-        return Err(Error::user("unsupported", "cluster_by takes an integer, a date or a timestamp"));
+        return Err(Error::user(Code::Unsupported, "cluster_by takes an integer, a date or a timestamp"));
     }
     let [shard_key, cluster_by] = [shard_key, cluster_by].map(|at| Some(definition.columns[at?].clone()));
     Ok(ProjectionDefinition { shard_key, cluster_by, ..definition })
@@ -74,15 +90,28 @@ fn definition(create: &CreateTable, sql: &str, snapshot: &Snapshot) -> Result<Pr
 pub fn wishes(
     sql: &str,
     snapshot: &Snapshot,
+    avoided: &Avoided,
     repeats: &dyn Fn(&str, &[&String]) -> bool,
 ) -> Result<Vec<ProjectionDefinition>> {
-    let ast::Statement::Query(query) = parse::parse(sql)? else { return Ok(Vec::new()) };
+    let ast::Statement::Query(query) = qualified(parse::parse(sql)?, snapshot)? else {
+        return Ok(Vec::new());
+    };
     let typed = Typed::new(query, sql, snapshot)?;
-    Ok(online::wishes(&typed.simplified()?, &typed.inputs, repeats))
+    if reads_the_past(&typed) {
+        return Ok(Vec::new());
+    }
+    Ok(online::wishes(&typed.simplified()?, &typed.inputs, (snapshot, avoided), repeats))
+}
+
+fn reads_the_past(query: &Typed) -> bool {
+    query.inputs.iter().any(|input| is_earlier_version(&input.table))
 }
 
 /// What follows the name in the statement that would create it.
 pub fn spelled(definition: &ProjectionDefinition) -> String {
+    if definition.is_dealt() {
+        return format!("{DEALT} AS SELECT * FROM {}", quoted(&definition.table));
+    }
     let column = |source: usize, name: &str| format!("t{source}.{}", quoted(name));
     // Two sources may have columns of one name.
     let label =

@@ -13,8 +13,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::{Error, Result};
-use ballpark_memory::OUT_OF_MEMORY;
+use ballpark_error::{Code, Error, Result};
+use ballpark_transport::{Budget, Extra};
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use parking_lot::{Mutex, MutexGuard};
@@ -59,19 +59,32 @@ pub trait Work {
         false
     }
 
+    /// Whether an item should go to the first of its holders that has room, however idle the others seem.
+    fn is_in_order(&self) -> bool {
+        false
+    }
+
+    /// For how long after the last reply a want of memory at every holder is waited out.
+    fn wait_for_room(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// A worker has had too little memory. It is the moment to offer any holders that were being kept back.
+    fn note_shortage(&mut self) {}
+
     /// The workers that can be asked for an item now, the preferred one first.
     fn holders(&self, item: usize) -> Vec<Address>;
 
     /// Has one worker do these items. A transient error is retried, and so is a want of memory while there is a
-    /// holder that has not shown it. Any other error ends the scatter.
+    /// holder that has not shown it, or time to wait for room. Any other error ends the scatter.
     fn attempt(&self, worker: &Address, items: &[usize]) -> BoxFuture<'static, Result<Self::Reply>>;
 }
 
 /// What all the scatters of one node share.
-pub struct Crew {
+pub struct Scheduler {
     epoch: Instant,
     /// Background tasks are late whenever urgent ones run, and hold none of those up. So what is learnt
-    /// from them, and the hedges that they use, are kept apart.
+    /// from them is kept apart.
     urgent: Mutex<Roster>,
     background: Mutex<Roster>,
     /// Only a coordinator has one. A merging node's stages are parts of a coordinator's.
@@ -81,17 +94,24 @@ pub struct Crew {
     pub failures: Counter,
 }
 
-impl Default for Crew {
+impl Default for Scheduler {
     fn default() -> Self {
         let [tasks, hedges, failures] = Default::default();
-        let [urgent, background] = Default::default();
-        Self { epoch: Instant::now(), urgent, background, reserve: None, tasks, hedges, failures }
+        let epoch = Instant::now();
+        let [urgent, background] = [Extra::Hedge, Extra::MinorHedge].map(|it| Roster::new(it, epoch).into());
+        Self { epoch, urgent, background, reserve: None, tasks, hedges, failures }
     }
 }
 
-impl Crew {
+impl Scheduler {
     pub fn with_reserve() -> Self {
         Self { reserve: Some(Reserve::default()), ..Self::default() }
+    }
+
+    /// Has hedges and retries paid for from the budget of the node's links.
+    pub fn within(mut self, budget: &Arc<Budget>) -> Self {
+        (self.urgent.get_mut().budget, self.background.get_mut().budget) = (budget.clone(), budget.clone());
+        self
     }
 
     /// Whether urgent queries have lately left the workers no time to spare.
@@ -115,9 +135,21 @@ impl Crew {
         self.urgent.lock().is_shunned(worker, self.epoch.elapsed())
     }
 
-    /// Another node has found a worker slow or silent.
-    pub fn hear_ill_of(&self, worker: &Address) {
-        self.urgent.lock().hear_ill_of(worker, self.epoch.elapsed());
+    /// Those that have been so for at least this long.
+    pub fn slow_for(&self, time: Duration) -> HashSet<Address> {
+        self.urgent.lock().slow_for(time, self.epoch.elapsed()).cloned().collect()
+    }
+
+    /// Whether it has lately been as fast as any.
+    pub fn is_well(&self, worker: &Address) -> bool {
+        self.urgent.lock().slowness(worker, self.epoch.elapsed()) == 1.0
+    }
+
+    /// Another node has found some workers slow or silent, and others well.
+    pub fn hear(&self, ailing: &[Address], well: &[Address]) {
+        let (mut roster, now) = (self.urgent.lock(), self.epoch.elapsed());
+        ailing.iter().for_each(|worker| roster.hear_ill_of(worker, now));
+        well.iter().for_each(|worker| roster.observe(worker, 1.0, now));
     }
 
     fn roster(&self, priority: Priority) -> MutexGuard<'_, Roster> {
@@ -135,14 +167,16 @@ pub enum Event<Reply> {
 /// Dropping it cancels its tasks.
 pub struct Scatter<W: Work> {
     pub work: W,
-    crew: Arc<Crew>,
+    scheduler: Arc<Scheduler>,
     schedule: Schedule,
     running: JoinSet<Outcome<W::Reply>>,
     attempts: HashMap<AttemptId, (AbortHandle, Vec<usize>)>,
     /// The workers that have had too little memory for a task.
     short: HashSet<Address>,
+    /// When that first happened since the last reply.
+    short_since: Option<Time>,
     reported: (Vec<usize>, Time),
-    /// When an attempt last failed.
+    /// When an attempt last failed, other than for want of memory.
     pub failed: Option<Instant>,
     /// Never comes for urgent work.
     next_turn: BoxFuture<'static, Turn>,
@@ -158,19 +192,21 @@ struct Outcome<Reply> {
 }
 
 impl<W: Work> Scatter<W> {
-    pub fn new(crew: &Arc<Crew>, work: W) -> Self {
-        let reserve = crew.reserve.clone().filter(|_| work.priority() == Priority::Background);
+    pub fn new(scheduler: &Arc<Scheduler>, work: W) -> Self {
+        let reserve = scheduler.reserve.clone().filter(|_| work.priority() == Priority::Background);
         Self {
             next_turn: reserve.map_or_else(|| pending().boxed(), |reserve| reserve.turn(work.age()).boxed()),
             turn: None,
             schedule: Schedule::new(work.costs(), work.patience())
                 .packed_up_to(work.task_cost())
+                .in_order(work.is_in_order())
                 .disk_bound(work.is_disk_bound()),
             work,
-            crew: crew.clone(),
+            scheduler: scheduler.clone(),
             running: JoinSet::new(),
             attempts: HashMap::new(),
             short: HashSet::new(),
+            short_since: None,
             reported: Default::default(),
             failed: None,
         }
@@ -183,14 +219,14 @@ impl<W: Work> Scatter<W> {
             let ended = match self.running.try_join_next() {
                 Some(ended) => ended,
                 None => {
-                    let now = self.crew.epoch.elapsed();
+                    let now = self.scheduler.epoch.elapsed();
                     self.launch(now);
                     if let Some(stranded) = self.news_of_stranded(now) {
                         // Waiting out an outage is no use of a turn.
                         self.turn.take_if(|_| !stranded.is_empty());
                         return Ok(Some(Event::Stranded(stranded)));
                     }
-                    let deadline = self.crew.epoch + self.schedule.next_deadline(now);
+                    let deadline = self.scheduler.epoch + self.schedule.next_deadline(now);
                     tokio::select! {
                         Some(ended) = self.running.join_next() => ended,
                         () = tokio::time::sleep_until(deadline.into()) => continue,
@@ -208,12 +244,17 @@ impl<W: Work> Scatter<W> {
         Ok(None)
     }
 
-    /// Withdraws every attempt, so that the items that are left are sent again, ahead of all other work.
-    fn hurry(&mut self, turn: Turn) {
-        tracing::debug!("a starved stage takes its turn");
-        self.schedule.abandon(&mut self.crew.roster(self.work.priority()));
+    /// Cancels every attempt. The items that are left are sent again by the next call of [`Self::next`].
+    pub fn withdraw(&mut self) {
+        self.schedule.abandon(&mut self.scheduler.roster(self.work.priority()));
         self.attempts.drain().for_each(|(_, (task, _))| task.abort());
         self.schedule.forget_speeds();
+    }
+
+    /// Has the items that are left sent again, ahead of all other work.
+    fn hurry(&mut self, turn: Turn) {
+        tracing::debug!("a starved stage takes its turn");
+        self.withdraw();
         self.work.set_priority(Priority::FIRST);
         (self.turn, self.next_turn) = (Some(turn), pending().boxed());
     }
@@ -224,12 +265,12 @@ impl<W: Work> Scatter<W> {
                 self.work.holders(item).into_iter().partition(|it| !self.short.contains(it));
             if roomy.is_empty() { short } else { roomy }
         };
-        let launches = self.schedule.advance(now, &mut self.crew.roster(self.work.priority()), &holders);
+        let launches = self.schedule.advance(now, &mut self.scheduler.roster(self.work.priority()), &holders);
         for launch in launches {
-            self.crew.tasks.inc();
-            self.crew.hedges.inc_by(launch.is_hedge.into());
+            self.scheduler.tasks.inc();
+            self.scheduler.hedges.inc_by(launch.is_hedge.into());
             let reply = self.work.attempt(&launch.worker, &launch.items);
-            let (attempt, epoch) = (launch.attempt, self.crew.epoch);
+            let (attempt, epoch) = (launch.attempt, self.scheduler.epoch);
             let Launch { worker, items, is_hedge, .. } = launch;
             tracing::debug!(attempt, %worker, ?items, is_hedge, "task sent");
             let outcome = async move {
@@ -258,21 +299,28 @@ impl<W: Work> Scatter<W> {
             Err(error) => return Err(Error::bug(error)),
         };
         let Some((_, items)) = self.attempts.remove(&attempt) else { return Ok(None) };
-        let is_short = result.as_ref().is_err_and(|error| error.code == OUT_OF_MEMORY);
-        self.short.extend(is_short.then_some(worker));
+        let is_short = result.as_ref().is_err_and(|error| error.code == Code::OutOfMemory);
+        if is_short {
+            self.short.insert(worker);
+            self.work.note_shortage();
+        }
+        let waits_for_room = is_short && at < *self.short_since.get_or_insert(at) + self.work.wait_for_room();
         let has_other_holder =
             |&item: &usize| self.work.holders(item).iter().any(|it| !self.short.contains(it));
         let may_fit_elsewhere = is_short && items.iter().all(has_other_holder);
-        let roster = &mut self.crew.roster(self.work.priority());
+        let roster = &mut self.scheduler.roster(self.work.priority());
         match result {
             Ok(reply) => {
                 let Some(withdrawn) = self.schedule.replied(attempt, at, roster) else { return Ok(None) };
                 withdrawn.iter().filter_map(|id| self.attempts.remove(id)).for_each(|(task, _)| task.abort());
+                self.short_since = None;
                 Ok(Some(Event::Reply { items, reply }))
             }
-            Err(error) if error.is_transient() || may_fit_elsewhere => {
-                self.crew.failures.inc();
-                self.failed = Some(self.crew.epoch + at);
+            Err(error) if error.is_transient() || may_fit_elsewhere || waits_for_room => {
+                self.scheduler.failures.inc();
+                if !is_short {
+                    self.failed = Some(self.scheduler.epoch + at);
+                }
                 self.schedule.failed(attempt, at, roster);
                 Ok(None)
             }
@@ -283,6 +331,6 @@ impl<W: Work> Scatter<W> {
 
 impl<W: Work> Drop for Scatter<W> {
     fn drop(&mut self) {
-        self.schedule.abandon(&mut self.crew.roster(self.work.priority()));
+        self.schedule.abandon(&mut self.scheduler.roster(self.work.priority()));
     }
 }

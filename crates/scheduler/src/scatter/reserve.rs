@@ -77,7 +77,7 @@ mod tests {
 
     use super::*;
     use crate::pool::Priority;
-    use crate::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
+    use crate::scatter::{Address, Event, Scatter, Scheduler, TASK_COST, Work};
 
     /// Only its first item is ever done in the background.
     struct Starved(Priority);
@@ -140,10 +140,11 @@ mod tests {
 
     #[tokio::test]
     async fn every_starved_stage_gets_a_turn_and_does_each_item_once() {
-        let crew = Arc::new(Crew::with_reserve());
-        crew.set_saturated(true);
+        let scheduler = Arc::new(Scheduler::with_reserve());
+        scheduler.set_saturated(true);
         let items_of_a_stage = async |_| {
-            let (mut scatter, mut done) = (Scatter::new(&crew, Starved(Priority::Background)), Vec::new());
+            let (mut scatter, mut done) =
+                (Scatter::new(&scheduler, Starved(Priority::Background)), Vec::new());
             while let Some(Event::Reply { items, .. }) = scatter.next().await.unwrap() {
                 done.extend(items);
             }

@@ -2,9 +2,11 @@
 //!
 //! Nothing here affects an answer. A wrong belief costs one late task, which corrects it.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use ballpark_transport::{Budget, Extra};
 
 /// A worker is known by the address that it serves on.
 pub type Address = Arc<str>;
@@ -31,19 +33,25 @@ const SLOWEST: f64 = 50.0;
 /// How slow a worker is taken to be that another node shuns.
 const RUMOURED: f64 = 2.0 * SHUNNED;
 
-/// On an overloaded cluster many tasks look late, and hedging them all would overload it more. So hedges
-/// are rationed: a burst, and then one for every twenty tasks and a few each second.
-const HEDGE_BURST: f64 = 48.0;
-const HEDGES_PER_TASK: f64 = 0.05;
-const HEDGES_PER_SECOND: f64 = 4.0;
+/// On a busy cluster many tasks are a little late. Their hedges must not use up the budget of those that are later than this.
+const FAR_LATE: Duration = Duration::from_millis(250);
 
 const GUESSED_THREADS: usize = 2;
 
-#[derive(Default)]
 pub struct Roster {
-    workers: BTreeMap<Address, Record>,
-    /// How much of the burst of hedges had been used, and when.
-    hedged: (f64, Time),
+    workers: HashMap<Address, Record>,
+    pub(super) budget: Arc<Budget>,
+    /// What its hedges count as.
+    hedge: Extra,
+    /// The moment that its times are counted from.
+    epoch: Instant,
+}
+
+#[cfg(test)]
+impl Default for Roster {
+    fn default() -> Self {
+        Self::new(Extra::Hedge, Instant::now())
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,6 +81,10 @@ impl Record {
 }
 
 impl Roster {
+    pub fn new(hedge: Extra, epoch: Instant) -> Self {
+        Self { workers: HashMap::new(), budget: Arc::default(), hedge, epoch }
+    }
+
     fn get(&self, worker: &Address) -> Record {
         self.workers.get(worker).copied().unwrap_or_default()
     }
@@ -104,22 +116,29 @@ impl Roster {
         self.slowness(worker, now) >= SHUNNED
     }
 
+    /// The workers that are shunned, and have been found slow every time for so long.
+    pub fn slow_for(&self, time: Duration, now: Time) -> impl Iterator<Item = &Address> {
+        let has_lasted = move |it: &Record| it.slow_since.is_some_and(|since| since + time <= it.observed);
+        let suspects = self.workers.iter().filter(move |(_, record)| has_lasted(record));
+        suspects.map(|(worker, _)| worker).filter(move |worker| self.is_shunned(worker, now))
+    }
+
     pub fn set_threads(&mut self, worker: &Address, threads: usize) {
         self.entry(worker).threads = Some(threads.max(1));
     }
 
     pub fn task_began(&mut self, worker: &Address) {
         self.entry(worker).tasks += 1;
-        self.hedged.0 = (self.hedged.0 - HEDGES_PER_TASK).max(0.0);
     }
 
-    /// Takes one hedge from the ration, if there is one.
-    pub fn may_hedge(&mut self, now: Time) -> bool {
-        let (used, at) = self.hedged;
-        let used = (used - HEDGES_PER_SECOND * now.saturating_sub(at).as_secs_f64()).max(0.0);
-        let allowed = used + 1.0 <= HEDGE_BURST;
-        self.hedged = (used + f64::from(allowed), now.max(at));
-        allowed
+    /// Pays for one hedge of a task that is so late, if the node's budget allows it.
+    pub fn may_hedge(&self, lateness: Duration, now: Time) -> bool {
+        self.budget.allows(if lateness < FAR_LATE { Extra::MinorHedge } else { self.hedge }, self.epoch + now)
+    }
+
+    /// The same for asking a worker again for what it has failed at.
+    pub fn may_retry(&self, now: Time) -> bool {
+        self.budget.allows(Extra::Retry, self.epoch + now)
     }
 
     pub fn task_ended(&mut self, worker: &Address) {
@@ -135,6 +154,10 @@ impl Roster {
     /// Hearsay is enough to shun a worker for a moment, and for longer if it keeps coming.
     pub fn hear_ill_of(&mut self, worker: &Address, now: Time) {
         let record = self.entry(worker);
+        // A worker that is sent nothing gets no good word, so a record that has faded counts as one.
+        if record.lag(now) <= WELL.ln() {
+            record.slow_since = None;
+        }
         record.set_lag(record.lag(now).max(RUMOURED.ln()), now);
     }
 
@@ -150,13 +173,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hedges_run_out_and_are_earned_back_by_tasks_and_by_time() {
-        let mut roster = Roster::default();
-        let spend = |roster: &mut Roster, now| (0..1000).filter(|_| roster.may_hedge(now)).count();
-        assert_eq!(spend(&mut roster, Time::ZERO), 48);
-        (0..110).for_each(|_| roster.task_began(&"a".into()));
-        assert_eq!(spend(&mut roster, Time::ZERO), 5);
-        assert_eq!(spend(&mut roster, Time::from_secs(2)), 8);
-        assert_eq!(spend(&mut roster, Time::from_secs(3600)), 48);
+    fn hearsay_shows_lasting_slowness_only_if_it_keeps_coming() {
+        let (mut roster, second) = (Roster::default(), Duration::from_secs(1));
+        (0..=9).for_each(|at| roster.hear_ill_of(&"slow".into(), at * second));
+        [0, 9].into_iter().for_each(|at| roster.hear_ill_of(&"paused twice".into(), at * second));
+        assert!(roster.slow_for(3 * second, 9 * second).map(|worker| &**worker).eq(["slow"]));
+    }
+
+    #[test]
+    fn a_worker_that_is_well_between_rumours_is_not_lastingly_slow() {
+        let (mut roster, second, worker) = (Roster::default(), Duration::from_secs(1), "busy".into());
+        for at in 0..=9 {
+            (0..3).for_each(|_| roster.observe(&worker, 1.0, at * second));
+            roster.hear_ill_of(&worker, at * second);
+        }
+        assert!(roster.is_shunned(&worker, 9 * second));
+        assert_eq!(roster.slow_for(3 * second, 9 * second).count(), 0);
+    }
+
+    #[test]
+    fn hedges_of_tasks_that_are_a_little_late_leave_some_for_those_that_are_far_late() {
+        let roster = Roster::default();
+        while roster.may_hedge(FAR_LATE / 2, Time::ZERO) {}
+        assert!(roster.may_hedge(FAR_LATE, Time::ZERO));
     }
 }

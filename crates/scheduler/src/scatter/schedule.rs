@@ -9,14 +9,22 @@
 //! - A worker gets only as many attempts as it has threads, and one more. The other items stay here, and
 //!   go to whichever holder is free first.
 //! - An attempt that is late is *hedged*: its items are also sent to other holders that have a thread to
-//!   spare, within a ration.
+//!   spare, within the node's budget.
+//! - The items of an attempt that has failed go to their other holders at once. In an overload, it takes the budget to
+//!   ask the same worker again.
 //! - A reply cannot be taken apart. So accepting one withdraws every attempt that shares an item with it,
 //!   and their other items are placed again. Only a live attempt's reply is accepted, and therefore no item
 //!   is ever counted twice, however late or often replies come.
+//! - Under a merge tree no node sees a worker's whole load, so an item goes to the first of its holders that has room, and
+//!   there is more room.
 //! - Where workers are short of memory, an item waits for its preferred holder, who has it cached, unless that one is slow.
 //! - An item that no holder can be asked for is *stranded*. It is tried for ever, and never skipped.
+//!
+//! A reply costs in proportion to the attempts that are out. Items that wait for room are looked at only when one of
+//! their holders has ended an attempt or fallen silent, and every [`RECHECK`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::slice;
 use std::time::Duration;
 
 use super::roster::{Address, Roster, SHUNNED, Time};
@@ -49,6 +57,10 @@ const LONGEST_RETRY: Duration = Duration::from_millis(800);
 /// How often to look again at items that could not be placed: holders recover and free up unannounced.
 const RECHECK: Duration = Duration::from_millis(50);
 
+/// Where holders are taken in order, a worker may be sent so many attempts for each thread. It reads a few partitions, and
+/// the last of them is done sooner behind the rest than by a holder that has neither its pages nor its side files at hand.
+const TURNS_IN_ORDER: usize = 3;
+
 pub type AttemptId = usize;
 
 /// The workers that can be asked for an item now, the preferred one first.
@@ -64,11 +76,21 @@ pub struct Launch {
 
 pub struct Schedule {
     items: Vec<Item>,
+    /// How many of them are not in yet, and which of those are stranded.
+    undone: usize,
+    stranded: BTreeSet<usize>,
+    /// The items that have lost an attempt since the last advance, or had no worker to wait for then.
+    orphans: Vec<usize>,
+    backlogs: HashMap<Address, Backlog>,
+    /// The workers that have ended an attempt since the last advance.
+    freed: Vec<Address>,
+    next_recheck: Time,
     live: BTreeMap<AttemptId, Attempt>,
     launched: usize,
     patience: f64,
     task_cost: Duration,
     is_disk_bound: bool,
+    is_in_order: bool,
     /// For each accepted reply, the time it took over the time it should have. Sorted.
     stretches: Vec<f64>,
     /// The workers of those replies, to be compared with their peers at the end.
@@ -79,9 +101,16 @@ pub struct Schedule {
 struct Item {
     cost: Duration,
     done: bool,
-    stranded: bool,
     attempts: Vec<AttemptId>,
     failures: BTreeMap<Address, Failure>,
+}
+
+/// One worker's part of the schedule.
+#[derive(Default)]
+struct Backlog {
+    attempts: usize,
+    /// The items that it had no room for. Some may have gone elsewhere since.
+    waiting: VecDeque<usize>,
 }
 
 struct Failure {
@@ -117,13 +146,21 @@ fn is_promising(attempt: &Attempt, holders: &[Address], now: Time, roster: &Rost
 impl Schedule {
     /// `costs` guesses how long each item takes on one thread.
     pub fn new(costs: impl IntoIterator<Item = Duration>, patience: f64) -> Self {
+        let items: Vec<_> = costs.into_iter().map(|cost| Item { cost, ..Item::default() }).collect();
         Self {
-            items: costs.into_iter().map(|cost| Item { cost, ..Item::default() }).collect(),
+            undone: items.len(),
+            items,
+            stranded: BTreeSet::new(),
+            orphans: Vec::new(),
+            backlogs: HashMap::new(),
+            freed: Vec::new(),
+            next_recheck: Time::ZERO,
             live: BTreeMap::new(),
             launched: 0,
             patience,
             task_cost: TASK_COST,
             is_disk_bound: false,
+            is_in_order: false,
             stretches: Vec::new(),
             finishers: Vec::new(),
         }
@@ -133,36 +170,42 @@ impl Schedule {
         Self { is_disk_bound, ..self }
     }
 
+    /// Whether holders are taken in the order in which they are named, and not by their load.
+    pub fn in_order(self, is_in_order: bool) -> Self {
+        Self { is_in_order, ..self }
+    }
+
     pub fn packed_up_to(self, task_cost: Duration) -> Self {
         Self { task_cost, ..self }
     }
 
     pub fn is_whole(&self) -> bool {
-        self.items.iter().all(|item| item.done)
+        self.undone == 0
     }
 
     /// Items that have had no holder to turn to, and are not in yet.
     pub fn stranded(&self) -> Vec<usize> {
-        (0..self.items.len()).filter(|&item| self.items[item].stranded && !self.items[item].done).collect()
+        self.stranded.iter().copied().collect()
     }
 
     /// Places the items that nobody is working on, then those whose every attempt is late.
     pub fn advance(&mut self, now: Time, roster: &mut Roster, holders: Holders) -> Vec<Launch> {
-        let first_new = self.launched;
-        let (mut idle, mut late) = (Vec::new(), Vec::new());
-        let slack = if self.has_stragglers(now, roster) { Duration::ZERO } else { COMMON_SLACK };
-        for (index, item) in self.items.iter().enumerate().filter(|(_, item)| !item.done) {
-            let is_late = |attempt: &AttemptId| {
-                let (attempt, due) = (&self.live[attempt], self.due(&self.live[attempt]));
-                due + slack <= now || (due <= now && !is_promising(attempt, &holders(index), now, roster))
-            };
-            if item.attempts.is_empty() {
-                idle.push(index);
-            } else if item.attempts.iter().all(is_late) {
-                late.push(index);
+        let (first_new, late) = (self.launched, self.late(now, roster, holders));
+        let mut idle = std::mem::take(&mut self.orphans);
+        if self.next_recheck <= now || self.waits_for_a_lost_holder(holders) {
+            self.next_recheck = now + RECHECK;
+            self.backlogs.values_mut().for_each(|backlog| backlog.waiting.clear());
+            idle = (0..self.items.len()).collect();
+        }
+        for item in idle {
+            if self.is_idle(item) {
+                self.place(item, holders(item), first_new, now, roster);
             }
         }
-        for item in idle.into_iter().chain(late) {
+        for worker in std::mem::take(&mut self.freed) {
+            self.refill(&worker, first_new, now, roster, holders);
+        }
+        for item in late {
             self.place(item, holders(item), first_new, now, roster);
         }
         let launch = |(&attempt, Attempt { worker, items, .. }): (&AttemptId, &Attempt)| Launch {
@@ -174,10 +217,60 @@ impl Schedule {
         self.live.range(first_new..).map(launch).collect()
     }
 
+    fn is_idle(&self, item: usize) -> bool {
+        !self.items[item].done && self.items[item].attempts.is_empty()
+    }
+
+    /// Whether a worker that items wait for can no longer be asked. One item of each worker is enough to tell.
+    fn waits_for_a_lost_holder(&self, holders: Holders) -> bool {
+        self.backlogs
+            .iter()
+            .any(|(worker, it)| it.waiting.front().is_some_and(|&item| !holders(item).contains(worker)))
+    }
+
+    /// Gives a worker the items that wait for it, until one finds no room.
+    fn refill(
+        &mut self,
+        worker: &Address,
+        first_new: usize,
+        now: Time,
+        roster: &mut Roster,
+        holders: Holders,
+    ) {
+        while self.has_room(worker, roster)
+            || self.live.range(first_new..).any(|(_, it)| it.worker == *worker)
+        {
+            let Some(item) = self.backlogs.get_mut(worker).and_then(|it| it.waiting.pop_front()) else {
+                return;
+            };
+            if self.is_idle(item) {
+                self.place(item, holders(item), first_new, now, roster);
+                if self.is_idle(item) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// The items whose every attempt is late.
+    fn late(&self, now: Time, roster: &Roster, holders: Holders) -> BTreeSet<usize> {
+        let overdue = self.live.values().filter(|attempt| self.due(attempt) <= now);
+        let mut late: BTreeSet<_> = overdue.flat_map(|attempt| &attempt.items).copied().collect();
+        let slack =
+            if late.is_empty() || self.has_stragglers(now, roster) { Duration::ZERO } else { COMMON_SLACK };
+        late.retain(|&item| {
+            self.items[item].attempts.iter().all(|attempt| {
+                let (attempt, due) = (&self.live[attempt], self.due(&self.live[attempt]));
+                due + slack <= now || (due <= now && !is_promising(attempt, &holders(item), now, roster))
+            })
+        });
+        late
+    }
+
     /// When to advance again if nothing is heard.
     pub fn next_deadline(&self, now: Time) -> Time {
         let dues = self.live.values().map(|attempt| self.due(attempt));
-        dues.filter(|&due| due > now).fold(now + RECHECK, Time::min)
+        dues.filter(|&due| due > now).fold(self.next_recheck.max(now), Time::min)
     }
 
     /// A reply came at `now`. If it counts, returns the attempts that it makes useless.
@@ -190,6 +283,8 @@ impl Schedule {
         let mut withdrawn = Vec::new();
         for item in winner.items {
             self.items[item].done = true;
+            self.undone -= 1;
+            self.stranded.remove(&item);
             for rival in self.items[item].attempts.clone() {
                 let loser = self.end(rival, roster).expect("items name only live attempts");
                 if loser.sent < winner.sent {
@@ -235,6 +330,9 @@ impl Schedule {
         for &item in &attempt.items {
             self.items[item].attempts.retain(|&other| other != id);
         }
+        self.orphans.extend(&attempt.items);
+        self.backlogs.entry(attempt.worker.clone()).or_default().attempts -= 1;
+        self.freed.push(attempt.worker.clone());
         Some(attempt)
     }
 
@@ -267,8 +365,10 @@ impl Schedule {
         now: Time,
         roster: &mut Roster,
     ) {
-        let Item { attempts, failures, stranded, .. } = &mut self.items[item];
-        *stranded |= attempts.is_empty() && holders.iter().all(|holder| failures.contains_key(holder));
+        let Item { attempts, failures, .. } = &self.items[item];
+        if attempts.is_empty() && holders.iter().all(|holder| failures.contains_key(holder)) {
+            self.stranded.insert(item);
+        }
         // An attempt on a worker that has fallen silent is as good as failed, and replacing it is no gamble.
         let is_gamble = attempts.iter().any(|id| holders.contains(&self.live[id].worker));
         let may_be_queued = attempts.iter().any(|id| is_promising(&self.live[id], &holders, now, roster));
@@ -279,15 +379,35 @@ impl Schedule {
         }
 
         // A slow worker gets each item as a task of its own, so that more of its threads work on them.
-        let open = self.live.range(first_new..).find(|(_, attempt)| {
-            candidates.contains(&attempt.worker)
-                && !roster.is_shunned(&attempt.worker, now)
-                && self.can_share(item, attempt)
-        });
-        let id = match open {
+        let open_among = |candidates: &[Address]| {
+            self.live.range(first_new..).find(|(_, attempt)| {
+                self.can_share(item, attempt)
+                    && candidates.contains(&attempt.worker)
+                    && !roster.is_shunned(&attempt.worker, now)
+            })
+        };
+        let can_take = |it: &&Address| self.has_room(it, roster) || open_among(slice::from_ref(it)).is_some();
+        if self.is_in_order
+            && let Some(first) = candidates.iter().find(can_take)
+        {
+            candidates = vec![first.clone()];
+        }
+        let lateness = || attempts.iter().map(|id| now.saturating_sub(self.due(&self.live[id]))).min();
+        let is_allowed = |worker: &Address| match is_gamble {
+            true => roster.may_hedge(lateness().unwrap_or_default(), now),
+            false => !failures.contains_key(worker) || roster.may_retry(now),
+        };
+        let id = match open_among(&candidates) {
             Some((&id, _)) => id,
             None => match self.soonest(&candidates, now, roster) {
-                Some(worker) if !is_gamble || roster.may_hedge(now) => self.begin(worker, now, roster),
+                Some(worker) if is_allowed(&worker) => self.begin(worker, now, roster),
+                None if self.is_idle(item) => {
+                    self.orphans.extend(candidates.is_empty().then_some(item));
+                    for worker in candidates {
+                        self.backlogs.entry(worker).or_default().waiting.push_back(item);
+                    }
+                    return;
+                }
                 _ => return,
             },
         };
@@ -317,25 +437,31 @@ impl Schedule {
     /// A stranded item travels alone, since it may be what makes its tasks fail.
     fn can_share(&self, item: usize, attempt: &Attempt) -> bool {
         attempt.cost + self.items[item].cost <= self.task_cost
-            && !self.items[item].stranded
-            && !self.items[attempt.items[0]].stranded
+            && !self.stranded.contains(&item)
+            && !self.stranded.contains(&attempt.items[0])
     }
 
     /// How many of this schedule's attempts a worker has.
     fn held(&self, worker: &Address) -> usize {
-        self.live.values().filter(|attempt| attempt.worker == *worker).count()
+        self.backlogs.get(worker).map_or(0, |backlog| backlog.attempts)
+    }
+
+    fn has_room(&self, worker: &Address, roster: &Roster) -> bool {
+        let threads = roster.threads(worker);
+        self.held(worker) < if self.is_in_order { TURNS_IN_ORDER * threads } else { threads + 1 }
     }
 
     /// The candidate with room for another attempt that should be done with it soonest.
     fn soonest(&self, candidates: &[Address], now: Time, roster: &Roster) -> Option<Address> {
         let wait = |worker: &Address| roster.slowness(worker, now) * (1.0 + roster.load(worker));
-        let with_room = candidates.iter().filter(|worker| self.held(worker) <= roster.threads(worker));
+        let with_room = candidates.iter().filter(|worker| self.has_room(worker, roster));
         with_room.min_by(|a, b| wait(a).total_cmp(&wait(b))).cloned()
     }
 
     fn begin(&mut self, worker: Address, now: Time, roster: &mut Roster) -> AttemptId {
         let turn = 1 + (self.held(&worker) / roster.threads(&worker)) as u32;
         roster.task_began(&worker);
+        self.backlogs.entry(worker.clone()).or_default().attempts += 1;
         let id = self.launched;
         self.launched += 1;
         let overhead = if self.is_disk_bound { DISK_WAIT } else { ROUND_TRIP };

@@ -2,10 +2,12 @@
 //!
 //! A seed fixes everything, so a violation replays. `SCHEDULES=100000` runs more than the usual share.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use ballpark_transport::Extra;
 use rand::prelude::*;
 
 use super::roster::{Address, Roster, Time};
@@ -64,6 +66,7 @@ struct World {
     roster: Roster,
     /// The chance that a task fails for no reason, and that a reply comes twice.
     noise: f64,
+    is_in_order: bool,
 }
 
 #[derive(Default)]
@@ -71,6 +74,8 @@ struct Round {
     took: Duration,
     launches: Vec<Launch>,
     ever_stranded: BTreeSet<usize>,
+    /// How often the schedule asked for an item's holders.
+    looks: Cell<usize>,
 }
 
 impl World {
@@ -82,6 +87,7 @@ impl World {
             holders: (0..items).map(|item| (0..copies).map(|n| (item + n) % workers).collect()).collect(),
             roster: Roster::default(),
             noise: 0.0,
+            is_in_order: false,
         }
     }
 
@@ -134,7 +140,7 @@ impl World {
     /// Runs a round to its end, holding the schedule to its rules on the way.
     fn round(&mut self, costs: &[Duration]) -> Round {
         let began = self.now;
-        let mut schedule = Schedule::new(costs.iter().copied(), 2.0);
+        let mut schedule = Schedule::new(costs.iter().copied(), 2.0).in_order(self.is_in_order);
         let mut round = Round::default();
         let mut inbox = BTreeSet::new();
         let mut counted = vec![0; costs.len()];
@@ -147,7 +153,11 @@ impl World {
                 let holders = holders[item].iter().map(|&worker| &workers[worker]);
                 holders.filter(|worker| !worker.is_silent(now)).map(|worker| worker.address.clone()).collect()
             };
-            let launches = schedule.advance(now, &mut self.roster, &reachable);
+            let counting = |item| {
+                round.looks.update(|looks| looks + 1);
+                reachable(item)
+            };
+            let launches = schedule.advance(now, &mut self.roster, &counting);
             for launch in &launches {
                 assert!(launch.items.iter().all(|&item| reachable(item).contains(&launch.worker)));
                 assert!(launch.items.iter().all(|&item| counted[item] == 0), "sent again after it was in");
@@ -174,6 +184,7 @@ impl World {
                     live.remove(&attempt);
                 }
                 Message::Reply(attempt) => {
+                    self.roster.budget.note_reply();
                     let Some(withdrawn) = schedule.replied(attempt, at, &mut self.roster) else { continue };
                     round.launches[attempt].items.iter().for_each(|&item| counted[item] += 1);
                     live.retain(|id, _| *id != attempt && !withdrawn.contains(id));
@@ -189,11 +200,20 @@ impl World {
 
 #[test]
 fn every_item_counts_once_under_any_schedule() {
+    every_item_counts_once(false);
+}
+
+#[test]
+fn every_item_counts_once_when_holders_are_taken_in_order() {
+    every_item_counts_once(true);
+}
+
+fn every_item_counts_once(is_in_order: bool) {
     let schedules = std::env::var("SCHEDULES").map_or(3000, |count| count.parse().unwrap());
     let (mut hedged, mut stranded) = (0, 0);
     for seed in 0..schedules {
         let run = std::panic::catch_unwind(|| {
-            let mut world = World::hostile(seed);
+            let mut world = World { is_in_order, ..World::hostile(seed) };
             [2, 20, 150].map(|largest| {
                 let cost = |_| ms(world.rng.random_range(0..=largest));
                 let costs: Vec<_> = (0..world.holders.len()).map(cost).collect();
@@ -213,6 +233,22 @@ fn a_small_round_takes_few_tasks_and_no_hedges() {
     let round = World::calm(6, 4, 32, 3).round(&[ms(1); 32]);
     assert!(round.launches.len() <= 4, "{:?}", round.launches);
     assert!(round.launches.iter().all(|launch| !launch.is_hedge));
+}
+
+#[test]
+fn holders_in_order_get_one_task_each_for_the_items_that_prefer_them() {
+    let round = World { is_in_order: true, ..World::calm(16, 2, 256, 3) }.round(&[ms(1); 256]);
+    assert_eq!(round.launches.len(), 16);
+    for Launch { worker, items, .. } in round.launches {
+        assert!(items.iter().all(|item| (item % 16).to_string() == *worker));
+    }
+}
+
+#[test]
+fn a_reply_does_not_make_the_schedule_look_at_every_item_and_no_worker_idles() {
+    let round = World::calm(32, 4, 4096, 3).round(&[ms(10); 4096]);
+    assert!(round.looks.get() < 2 * 32 * round.launches.len(), "{:?} looks", round.looks);
+    assert!(round.took < ms(10 * 4096 / 128) * 3 / 2, "{:?}", round.took);
 }
 
 #[test]
@@ -280,6 +316,22 @@ fn nothing_is_hedged_onto_a_worker_that_is_busy_with_other_queries() {
     assert!(schedule.advance(ms(1000), &mut world.roster, &|_| everyone.clone()).is_empty());
     world.roster.task_ended(&everyone[3]);
     assert_eq!(schedule.advance(ms(1050), &mut world.roster, &|_| everyone.clone())[0].worker, everyone[3]);
+}
+
+#[test]
+fn in_an_overload_a_failed_item_goes_elsewhere_at_once_but_back_only_within_the_budget() {
+    let epoch = Instant::now();
+    let (mut roster, holders) = (Roster::new(Extra::Hedge, epoch), ["a", "b"].map(Address::from));
+    (0..8).for_each(|peer| roster.budget.note_late(&peer.to_string(), 8, epoch));
+    while roster.may_retry(Time::ZERO) {}
+    let mut schedule = Schedule::new([ms(10)], 2.0);
+    let mut asked_at = |now| {
+        let launch = schedule.advance(now, &mut roster, &|_| holders.to_vec()).pop()?;
+        schedule.failed(launch.attempt, now, &mut roster);
+        Some(launch.worker)
+    };
+    assert_eq!([0, 1].map(|at| asked_at(ms(at))), holders.clone().map(Some));
+    assert_eq!([100, 200, 300].map(|at| asked_at(ms(at)).is_some()), [false, false, true]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use arrow::array::{Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::writer::StreamWriter;
-use ballpark_cluster::{Update, checked, ranges_to_check};
+use ballpark_cluster::{State, Update, checked, ranges_to_check};
 use ballpark_error::Result;
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -22,7 +22,10 @@ use crate::whole::widely_known;
 pub const MEDIA_TYPE: &str = "application/vnd.ballpark.arrow";
 const ROWS_AT_A_TIME: usize = 8192;
 
-pub fn frames(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Result<Bytes>> {
+pub fn frames(
+    mut updates: BoxStream<'static, Update>,
+    require_welcome: impl Fn() -> Result<()>,
+) -> impl Stream<Item = Result<Bytes>> {
     async_stream::try_stream! {
         while let Some(update) = updates.next().await {
             let answer = &update.answer;
@@ -41,6 +44,9 @@ pub fn frames(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Res
 
             let mut writer = StreamWriter::try_new(format!("{head}\n").into_bytes(), &schema)?;
             for rows in ranges_to_check(&answer.rows, ROWS_AT_A_TIME) {
+                if rows.start > 0 && matches!(update.state, State::Exact | State::Stopped) {
+                    require_welcome()?;
+                }
                 writer.write(&piece(&arrays, &schema, rows)?)?;
                 yield std::mem::take(writer.get_mut()).into();
             }

@@ -15,9 +15,9 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
-use ballpark_catalog::QUERY_HISTORY;
-use ballpark_cluster::{Caller, Coordinator};
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{QUERY_HISTORY, Snapshot, Stored, Table};
+use ballpark_cluster::{Caller, Coordinator, Damage, LostDeletions, QueryRequest, Remains, Shortfall};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::Segment;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -28,11 +28,12 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::load::from_json;
 use super::{Authenticated, Refusal, sql_body};
-use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_sql};
+use crate::liveness::ClientLiveness;
 use crate::precision::Precision;
 use crate::seal::Seal;
 use crate::text::changes_tables;
@@ -40,6 +41,8 @@ use crate::whole::widely_known_columns;
 
 const SEGMENTS_AT_ONCE: usize = 4;
 const MOST_ROW_GROUP_BYTES: usize = 128 << 20;
+/// The reader's right is looked at before each piece.
+const PIECE_BYTES: usize = 1 << 20;
 const PASS_EVERY: Duration = Duration::from_secs(2);
 
 /// An export holds a few segments, a batch and a row group. Those that might not fit beside the others wait.
@@ -86,6 +89,11 @@ async fn turn(share: &Semaphore) -> Result<Option<SemaphorePermit<'static>>> {
 pub enum Export {
     Table(String),
     Sql(String),
+    /// A table without the rows of which no copy can be reached.
+    Remains {
+        table: String,
+        lost_deletions: Option<LostDeletions>,
+    },
 }
 
 impl Export {
@@ -99,7 +107,7 @@ type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 pub async fn export(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
-    Extension(earshot): Extension<Earshot>,
+    Extension(liveness): Extension<ClientLiveness>,
     body: Body,
 ) -> Result<Response, Refusal> {
     let export = from_json(&sql_body(body).await?)?;
@@ -113,6 +121,7 @@ pub async fn export(
             format!("SELECT * FROM {}", ballpark_sql::quoted(&view))
         }
         Export::Table(table) => {
+            let table = gateway.stored_name(&table, &caller);
             let is_behind = table == QUERY_HISTORY && !gateway.gather_history_for(&table, &caller).await;
             let mut audit = gateway.audit(&caller, "export", &table);
             let rows = rows_of(&gateway.coordinator, &table, &caller).await;
@@ -122,17 +131,51 @@ pub async fn export(
             let file = file.map(move |bytes| require_reader().and(bytes));
             return Ok(reply(audit.of_stream(file), is_behind));
         }
+        Export::Remains { table, lost_deletions } => {
+            let mut audit = gateway.audit(&caller, "export", &table);
+            let opening = async {
+                gateway.require_admin(&caller, "export what is left of a table").await?;
+                let (rows, shortfall) = remains_of(&gateway.coordinator, &table, lost_deletions).await?;
+                Ok((parquet(rows, &caller)?, shortfall))
+            };
+            let (file, shortfall) = opening.await.inspect_err(|error| audit.refused(error))?;
+            let require_reader = guard(gateway.coordinator.clone(), caller, table);
+            let file = reply(audit.of_stream(file.map(move |bytes| require_reader().and(bytes))), false);
+            let notice = [(Export::NOTICE, format!("in this file, {shortfall}"))];
+            return Ok(((shortfall != Shortfall::default()).then_some(notice), file).into_response());
+        }
         Export::Sql(sql) if changes_tables(&sql) => {
-            let refusal = Error::user("bad_sql", "export a SELECT");
+            let refusal = Error::user(Code::BadSql, "export a SELECT");
             gateway.audit(&caller, "export", &sql).refused(&refusal);
             return Err(refusal.into());
         }
         Export::Sql(sql) => sql,
     };
-    let whole = gateway.whole(&sql, Precision::default(), &caller, earshot).await?;
+    let snapshot = gateway.coordinator.snapshot_to_read(false).await;
+    let snapshot = snapshot.inspect_err(|error| gateway.audit(&caller, "export", &sql).refused(error))?;
+    let whole = gateway.whole(&sql, Precision::default(), &caller, liveness).await?;
     let schema = widely_known_columns(whole.rows.schema_ref());
     let is_behind = whole.notice.as_ref().is_some_and(|notice| notice.contains(HISTORY_IS_BEHIND));
-    Ok(reply(parquet((schema, Box::new(whole.into_pieces())), &caller)?, is_behind))
+    let file = parquet((schema, Box::new(whole.into_pieces())), &caller)?;
+    let revocation = gateway.coordinator.revocation(QueryRequest::new(&sql), snapshot, caller);
+    Ok(reply(until_refused(file, revocation), is_behind))
+}
+
+/// The refusal has a task of its own, so that it is looked for while the client takes nothing.
+fn until_refused(
+    file: impl Stream<Item = Result<Bytes>>,
+    refusal: impl Future<Output = Error> + Send + 'static,
+) -> impl Stream<Item = Result<Bytes>> {
+    let refusal = AbortOnDropHandle::new(tokio::spawn(refusal));
+    async_stream::stream! {
+        for await bytes in file {
+            if refusal.is_finished() {
+                yield Err(refusal.await.unwrap_or_else(Error::bug));
+                return;
+            }
+            yield bytes;
+        }
+    }
 }
 
 fn reply(file: impl Stream<Item = Result<Bytes>> + Send + 'static, is_history_behind: bool) -> Response {
@@ -161,28 +204,49 @@ async fn rows_of(
     caller: &Caller,
 ) -> Result<(SchemaRef, Batches)> {
     let asked = std::time::Instant::now();
-    let ((snapshot, caller), coordinator) = (coordinator.present_for(caller).await?, coordinator.clone());
+    let (snapshot, caller) = coordinator.present_for(caller).await?;
     caller.require_read(&snapshot.access, table)?;
-    let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot).await));
-    coordinator.require_fit_to_read(&table).await?;
+    let table = snapshot.table(table)?;
+    coordinator.require_fit_to_read(table).await?;
     // Any other needs a worker for its rows.
     if table.segments.iter().next().is_none() {
         coordinator.require_checked_read(asked).await?;
     }
+    Ok(read(coordinator, &snapshot, table.clone(), table.segments.iter().cloned().collect()).await)
+}
+
+async fn remains_of(
+    coordinator: &Arc<Coordinator>,
+    table: &str,
+    choice: Option<LostDeletions>,
+) -> Result<((SchemaRef, Batches), Shortfall)> {
+    let damage = Damage::assess(coordinator).await?;
+    let table = damage.snapshot.table(table)?;
+    let Remains { sound, unmasked, shortfall } = damage.remains(table, choice)?;
+    Ok((read(coordinator, &damage.snapshot, table.clone(), [sound, unmasked].concat()).await, shortfall))
+}
+
+async fn read(
+    coordinator: &Arc<Coordinator>,
+    snapshot: &Arc<Snapshot>,
+    table: Arc<Table>,
+    segments: Vec<Arc<Stored>>,
+) -> (SchemaRef, Batches) {
+    let (coordinator, pinned) = (coordinator.clone(), Arc::new(coordinator.pin(snapshot).await));
     let schema = table.schema.clone();
-    let files = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {
+    let files = stream::iter(segments).map(move |stored| {
         let (coordinator, pinned) = (coordinator.clone(), pinned.clone());
-        async move { (coordinator.file_of(&stored).await, pinned).0 }
+        async move { (coordinator.segment_of(&stored).await, pinned).0 }
     });
     let (mut files, runtime) = (files.buffered(SEGMENTS_AT_ONCE).boxed(), Handle::current());
     let segments = std::iter::from_fn(move || runtime.block_on(files.next()));
-    let decode = move |file: Result<Bytes>| -> Batches {
-        match file.and_then(Segment::from_bytes) {
-            Ok(segment) => Box::new(Arc::new(segment).batches(&table.schema)),
+    let decode = move |segment: Result<Arc<Segment>>| -> Batches {
+        match segment {
+            Ok(segment) => Box::new(segment.batches(&table.schema)),
             Err(error) => Box::new(std::iter::once(Err(error))),
         }
     };
-    Ok((schema, Box::new(segments.flat_map(decode))))
+    (schema, Box::new(segments.flat_map(decode)))
 }
 
 fn parquet(
@@ -193,8 +257,9 @@ fn parquet(
     let schema = Arc::new(Schema::new(schema.fields().iter().map(in_parquets_units).collect::<Vec<_>>()));
     let fields = schema.clone();
     let batches = Box::new(batches.map(move |batch| converted(&batch?, &fields)));
-    let unfit =
-        |error| Error::user("unsupported", format!("Parquet cannot hold these columns; cast them ({error})"));
+    let unfit = |error| {
+        Error::user(Code::Unsupported, format!("Parquet cannot hold these columns; cast them ({error})"))
+    };
     // The writer fails at the first row of the one, and writes the other as a bare number.
     let is_span = |it: &&FieldRef| {
         matches!(it.data_type(), DataType::Interval(IntervalUnit::MonthDayNano) | DataType::Duration(_))
@@ -202,7 +267,7 @@ fn parquet(
     if let Some(field) = schema.fields().iter().find(is_span) {
         let message =
             format!("Parquet cannot hold the interval {:?}; select it as a number or as text", field.name());
-        return Err(Error::user("unsupported", message));
+        return Err(Error::user(Code::Unsupported, message));
     }
     let writer = ArrowWriter::try_new(Vec::new(), schema, Some(properties)).map_err(unfit)?;
     Ok(encode(writer, batches, share_of(caller)))
@@ -237,14 +302,19 @@ fn encode(
         let (turn, (sender, mut chunks)) = (turn(&share).await?, mpsc::channel(1));
         let writing = spawn_blocking(move || (write(writer, batches, &sender), turn, own).0);
         while let Some(chunk) = chunks.recv().await {
-            yield chunk.into();
+            let mut rest = Bytes::from(chunk);
+            while rest.len() > PIECE_BYTES {
+                yield rest.split_to(PIECE_BYTES);
+            }
+            yield rest;
         }
         writing.await.map_err(Error::bug)??;
     }
 }
 
 fn write(mut writer: ArrowWriter<Vec<u8>>, batches: Batches, out: &mpsc::Sender<Vec<u8>>) -> Result<()> {
-    let send = |chunk| out.blocking_send(chunk).map_err(|_| Error::user("cancelled", "the client has left"));
+    let send =
+        |chunk| out.blocking_send(chunk).map_err(|_| Error::user(Code::Cancelled, "the client has left"));
     let (row_group_bytes, mut unflushed) = (MOST_ROW_GROUP_BYTES.min(ballpark_memory::total() / 64), 0);
     let mut seal = Seal::default();
     for batch in batches {

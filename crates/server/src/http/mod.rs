@@ -4,6 +4,7 @@ mod arrow;
 mod console;
 mod export;
 mod load;
+mod lost;
 mod parameters;
 mod people;
 mod render;
@@ -22,7 +23,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Extension, Json, Router};
 use ballpark_cluster::{Backup, Caller, QueryRequest, Role};
-use ballpark_error::{Error, Kind};
+use ballpark_error::{Code, Error, Kind};
 use futures::StreamExt;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -30,10 +31,11 @@ use tokio::time::timeout;
 
 pub use self::export::Export;
 pub use self::load::{FILES_KEY, ImportLine, ImportRequest, Sources};
+pub use self::lost::GiveUp;
 use crate::door::{REQUEST_BYTES, Visitor};
-use crate::earshot::Earshot;
 use crate::flight::Flight;
 use crate::gateway::{Gateway, MAX_SQL_BYTES, check_sql};
+use crate::liveness::ClientLiveness;
 use crate::status::Status;
 use crate::text::only_reads;
 
@@ -55,11 +57,15 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/tables/{name}/schema", get(table))
         .route("/v1/workers/{name}", delete(retire))
         .route("/v1/partitions/{count}", put(grow))
+        .route("/v1/copies/{count}", put(set_copies))
+        .merge(lost::routes())
         .route("/v1/backup", get(backup))
         .route("/v1/pins/{snapshot}", get(pin_snapshot))
+        .route("/v1/backup/{snapshot}", put(save_files))
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
         .route("/v1/access/readers", put(restore_readers))
+        .route("/v1/access/owners/{table}", put(restore_owner))
         .route("/v1/access/views", put(close_views))
         .route("/v1/access/placeholders", put(hold_places))
         .route("/v1/loads/{id}/receipts", put(restore_receipts))
@@ -69,9 +75,9 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .merge(people::routes())
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
-        .fallback(async || Refusal(Error::user("not_found", "there is nothing at this path")))
+        .fallback(async || Refusal(Error::user(Code::NotFound, "there is nothing at this path")))
         .method_not_allowed_fallback(async || {
-            Refusal(Error::user("bad_method", "this path takes another method"))
+            Refusal(Error::user(Code::BadMethod, "this path takes another method"))
         })
         .layer(middleware::from_fn_with_state(gateway.clone(), greet))
         .with_state(gateway.clone())
@@ -112,7 +118,7 @@ fn counted(body: Body, visitor: &Visitor) -> Body {
 
 /// The body of a request that has SQL in it.
 async fn sql_body(body: Body) -> Result<Bytes, Error> {
-    let too_long = || Error::user("too_large", "the request's body is too long, or did not arrive");
+    let too_long = || Error::user(Code::TooLarge, "the request's body is too long, or did not arrive");
     let body = timeout(STALL, axum::body::to_bytes(body, 2 * MAX_SQL_BYTES)).await.map_err(|_| too_long())?;
     body.map_err(|error| {
         let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
@@ -130,14 +136,15 @@ struct QueryBody {
 
 async fn query(
     State(gateway): State<Arc<Gateway>>,
-    Extension(earshot): Extension<Earshot>,
+    Extension(liveness): Extension<ClientLiveness>,
     asked: HeaderMap,
     body: Body,
 ) -> Result<Response, Refusal> {
     let caller = gateway.authenticate(bearer(&asked))?;
     let body = sql_body(body).await?;
-    let QueryBody { mut request, parameters, nonce } = serde_json::from_slice(&body)
-        .map_err(|error| Error::user("bad_request", format!("the body is not a query in JSON: {error}")))?;
+    let QueryBody { mut request, parameters, nonce } = serde_json::from_slice(&body).map_err(|error| {
+        Error::user(Code::BadRequest, format!("the body is not a query in JSON: {error}"))
+    })?;
     if let Some(values) = parameters {
         request.sql = parameters::bind(&request.sql, &values)
             .inspect_err(|error| gateway.audit(&caller, "query", &request.sql).refused(error))?;
@@ -150,12 +157,14 @@ async fn query(
             spent.inspect_err(|error| gateway.audit(&caller, "query", &request.sql).refused(error))?;
         }
     }
-    let updates = gateway.query(QueryRequest { may_leave: true, ..request }, &caller, earshot).await?;
+    let updates = gateway.query(QueryRequest { may_leave: true, ..request }, &caller, liveness).await?;
+    let require_welcome = gateway.welcome_check(caller);
     let (media_type, body) = match asked.get(header::ACCEPT).is_some_and(|kind| kind == arrow::MEDIA_TYPE) {
-        true => (arrow::MEDIA_TYPE, Body::from_stream(arrow::frames(updates))),
-        false => {
-            ("application/x-ndjson", Body::from_stream(render::lines(updates).map(Ok::<Bytes, Infallible>)))
-        }
+        true => (arrow::MEDIA_TYPE, Body::from_stream(arrow::frames(updates, require_welcome))),
+        false => (
+            "application/x-ndjson",
+            Body::from_stream(render::lines(updates, require_welcome).map(Ok::<Bytes, Infallible>)),
+        ),
     };
     let headers = [
         (header::CONTENT_TYPE, media_type),
@@ -186,7 +195,7 @@ async fn focus(
 ) -> Result<Json<Value>, Refusal> {
     let advice = r#"send {"column": "lane_id", "values": ["417"]}, or null"#;
     let interest = serde_json::from_slice(&body);
-    let interest = interest.map_err(|error| Error::user("bad_request", format!("{error}; {advice}")))?;
+    let interest = interest.map_err(|error| Error::user(Code::BadRequest, format!("{error}; {advice}")))?;
     gateway.coordinator.focus(&id, interest, &caller).await?;
     Ok(Json(json!({ "query_id": id })))
 }
@@ -217,6 +226,19 @@ async fn grow(
     Ok(Json(json!({ "partitions": partitions })))
 }
 
+async fn set_copies(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(copies): Path<u32>,
+) -> Result<Json<Value>, Refusal> {
+    let setting = async {
+        caller.require(Role::Admin, "change the number of copies")?;
+        gateway.coordinator.set_copies(copies).await
+    };
+    gateway.audit(&caller, "copies", &copies.to_string()).of(setting).await?;
+    Ok(Json(json!({ "copies": copies })))
+}
+
 async fn backup(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
@@ -240,7 +262,7 @@ async fn restore_access(
     let restoring = async {
         gateway.require_admin(&caller, "restore grants, settings and saved queries").await?;
         let unusable =
-            |why: String| Error::user("bad_request", format!("send the `access` of a backup: {why}"));
+            |why: String| Error::user(Code::BadRequest, format!("send the `access` of a backup: {why}"));
         let body = timeout(STALL, axum::body::to_bytes(body, usize::MAX)).await;
         let body = body.map_err(|it| unusable(it.to_string()))?.map_err(|it| unusable(it.to_string()))?;
         let access = serde_json::from_slice(&body).map_err(|it| unusable(it.to_string()))?;
@@ -261,6 +283,20 @@ async fn restore_readers(
     };
     gateway.audit(&caller, "restore", "readers").of(restoring).await?;
     Ok(Json(json!({ "restored": "readers" })))
+}
+
+async fn restore_owner(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(table): Path<String>,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    let restoring = async {
+        caller.require(Role::Admin, "restore the owners of tables")?;
+        gateway.coordinator.restore_owner(&table, load::json_body(body).await?).await
+    };
+    gateway.audit(&caller, "restore", &format!("the owner of {table}")).of(restoring).await?;
+    Ok(Json(json!({ "restored": "owner" })))
 }
 
 async fn close_views(
@@ -320,6 +356,18 @@ async fn pin_snapshot(
     }))
 }
 
+async fn save_files(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(snapshot): Path<u64>,
+    body: Body,
+) -> Result<Json<std::collections::BTreeMap<String, Error>>, Refusal> {
+    caller
+        .require(Role::Admin, "back up")
+        .inspect_err(|error| gateway.audit(&caller, "backup", "").refused(error))?;
+    Ok(Json(gateway.coordinator.save_files(snapshot, load::json_body(body).await?).await?))
+}
+
 async fn segment_file(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
@@ -338,6 +386,8 @@ async fn table(
     Path(name): Path<String>,
 ) -> Result<Json<SchemaRef>, Refusal> {
     let (snapshot, caller) = gateway.coordinator.present_for(&caller).await?;
+    let snapshot = caller.sight_of(&snapshot, &snapshot);
+    let name = snapshot.stored_name_of(&name);
     caller
         .require_read(&snapshot.access, &name)
         .inspect_err(|error| gateway.audit(&caller, "describe", &name).refused(error))?;
@@ -351,7 +401,9 @@ async fn status(
     let mut status = Status::gather(&gateway.coordinator, &caller).await;
     let known = gateway.coordinator.catalog.known();
     let caller = caller.as_of(&known)?;
+    let seen = caller.sight_of(&known, &known);
     status.tables.retain(|table| caller.may_read(&known.access, &table.name));
+    status.tables.iter_mut().for_each(|table| table.name = seen.shown_name(&table.name));
     Ok(Json(status))
 }
 
@@ -382,7 +434,7 @@ impl FromRequestParts<Arc<Gateway>> for Authenticated {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Refusal> {
-        let address = parts.extensions.get().and_then(Earshot::address);
+        let address = parts.extensions.get().and_then(ClientLiveness::address);
         let caller = Caller { address, ..gateway.authenticate(bearer(&parts.headers))? };
         gateway.require_not_shut_out(&caller, &format!("{} {}", parts.method, parts.uri.path()))?;
         Ok(Self(caller))
@@ -408,14 +460,14 @@ impl From<Error> for Refusal {
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let status = match (self.0.kind, self.0.code.as_str()) {
-            (_, "unauthenticated") => StatusCode::UNAUTHORIZED,
-            (_, "forbidden") => StatusCode::FORBIDDEN,
-            (_, "not_found" | "unknown_query") => StatusCode::NOT_FOUND,
-            (_, "bad_method") => StatusCode::METHOD_NOT_ALLOWED,
-            (_, "committing" | "committed") => StatusCode::CONFLICT,
-            (_, "too_large") => StatusCode::PAYLOAD_TOO_LARGE,
-            (_, "overloaded" | "too_many_queries") => StatusCode::TOO_MANY_REQUESTS,
+        let status = match (self.0.kind, self.0.code) {
+            (_, Code::Unauthenticated) => StatusCode::UNAUTHORIZED,
+            (_, Code::Forbidden) => StatusCode::FORBIDDEN,
+            (_, Code::NotFound | Code::UnknownQuery) => StatusCode::NOT_FOUND,
+            (_, Code::BadMethod) => StatusCode::METHOD_NOT_ALLOWED,
+            (_, Code::Committing | Code::Committed) => StatusCode::CONFLICT,
+            (_, Code::TooLarge) => StatusCode::PAYLOAD_TOO_LARGE,
+            (_, Code::Overloaded | Code::TooManyQueries) => StatusCode::TOO_MANY_REQUESTS,
             (Kind::User, _) => StatusCode::BAD_REQUEST,
             (Kind::Transient, _) => StatusCode::SERVICE_UNAVAILABLE,
             (Kind::Bug, _) => StatusCode::INTERNAL_SERVER_ERROR,

@@ -1,6 +1,6 @@
 //! The values of `$1`, `$2` and so on, as a query's JSON body gives them.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -16,14 +16,14 @@ pub fn bind(sql: &str, values: &[Box<RawValue>]) -> Result<String> {
     if wanted != values.len() {
         let message =
             format!("the SQL takes {wanted} parameters, written $1, $2 and so on, but {} came", values.len());
-        return Err(Error::user("bad_request", message));
+        return Err(Error::user(Code::BadRequest, message));
     }
     let outside_in = text::parameters_outside_in(sql);
     let expression =
         |(number, value): (usize, &RawValue)| match serde_json::from_str::<Vec<&RawValue>>(value.get()) {
             // Anywhere else it would stand for a NULL.
             Ok(items) if items.is_empty() && outside_in.contains(&number) => Err(Error::user(
-                "bad_request",
+                Code::BadRequest,
                 format!("an empty list must follow IN, as in id IN ${number}"),
             )),
             Ok(items) if items.is_empty() => Ok(ballpark_sql::NO_ITEMS.into()),
@@ -35,7 +35,7 @@ pub fn bind(sql: &str, values: &[Box<RawValue>]) -> Result<String> {
 
 fn scalar(written: &RawValue) -> Result<String> {
     let value: &Value =
-        &serde_json::from_str(written.get()).map_err(|why| Error::user("bad_request", why))?;
+        &serde_json::from_str(written.get()).map_err(|why| Error::user(Code::BadRequest, why))?;
     Ok(match (value, value["type"].as_str(), value["value"].as_str()) {
         (Value::Null | Value::Bool(_) | Value::Number(_), ..) => written.get().into(),
         (Value::String(text), ..) => literal(Some(text), None),
@@ -49,7 +49,7 @@ fn scalar(written: &RawValue) -> Result<String> {
                 r#"a plain value, one like {"type": "DATE", "value": "2026-04-01"}, or a list of those"#;
             let types = TYPES.join(", ");
             return Err(Error::user(
-                "bad_request",
+                Code::BadRequest,
                 format!("a parameter is {forms}; the types are {types} and DECIMAL"),
             ));
         }
@@ -62,7 +62,7 @@ fn timestamp(text: &str) -> Result<String> {
     let (_, fraction) = time.split_once('.').unwrap_or_default();
     if fraction.bytes().take_while(u8::is_ascii_digit).skip(6).any(|digit| digit != b'0') {
         let message = "a TIMESTAMP parameter has nanoseconds, which would be lost; round it first";
-        return Err(Error::user("bad_request", message));
+        return Err(Error::user(Code::BadRequest, message));
     }
     Ok(literal(Some(text), Some(if time.contains(['+', '-']) { "TIMESTAMPTZ" } else { "TIMESTAMP" })))
 }

@@ -10,7 +10,8 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use ballpark_catalog::SavedQuery;
 use ballpark_cluster::{Caller, Role};
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
+use ballpark_finalize::Largest;
 use reqwest::Url;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -49,7 +50,7 @@ fn provider(gateway: &Gateway) -> Result<&Oidc, Error> {
     gateway
         .oidc
         .as_ref()
-        .ok_or_else(|| Error::user("not_found", format!("there is no sign-in here; {advice}")))
+        .ok_or_else(|| Error::user(Code::NotFound, format!("there is no sign-in here; {advice}")))
 }
 
 /// Each sign-in has its own, since a browser's tabs share their cookies.
@@ -72,7 +73,7 @@ async fn begin(
     Query(Begin { console, split }): Query<Begin>,
 ) -> Result<Response, Refusal> {
     let redirect = Url::parse(&console).and_then(|console| console.join("signed-in"));
-    let redirect = redirect.map_err(|_| Error::user("bad_request", "sign in from the console's page"))?;
+    let redirect = redirect.map_err(|_| Error::user(Code::BadRequest, "sign in from the console's page"))?;
     let secure = if redirect.scheme() == "https" { "; Secure" } else { "" };
     let (url, state, attempt) = provider(&gateway)?.begin(redirect.into()).await?;
     let (name, mark) = (cookie_name(&state), if split { SPLIT } else { "" });
@@ -106,7 +107,7 @@ async fn finish(
     let claims = match back.error {
         Some(error) => {
             let error = &error[..error.floor_char_boundary(MOST_ERROR_BYTES)];
-            Err(Error::user("unauthenticated", format!("the provider refused: {error}")))
+            Err(Error::user(Code::Unauthenticated, format!("the provider refused: {error}")))
         }
         None => provider.finish(split.or(cookie).unwrap_or_default(), &back.state, &back.code).await,
     };
@@ -118,10 +119,9 @@ async fn finish(
             // Somebody who has lost their role with their groups is refused, but not before their sessions and views have lost those too.
             gateway.heed_provider(provider, &provider.identity(&claims)?).await?;
             gateway.record_terms().await?;
-            provider.admit(&claims, &gateway.coordinator, &gateway.tokens_in_force()?.users)
+            provider.admit(&claims, renewal, &gateway.coordinator, &gateway.tokens_in_force()?.users)
         };
         let (caller, session) = admitting.await.inspect_err(|error| audit.refused(error))?;
-        provider.renewals.keep(&provider.identity(&claims)?, renewal);
         audit.entry.statement = format!("as {:?}, in {:?}", caller.role, caller.groups);
         audit.entry.outcome = "done".into();
         Ok::<_, Error>(session)
@@ -144,17 +144,16 @@ async fn finish(
     Ok((cookies, Redirect::to(&format!("./#{}", fragment.finish()))).into_response())
 }
 
-async fn saved(
-    State(gateway): Shared,
-    Authenticated(caller): Authenticated,
-) -> Result<Json<Vec<SavedQuery>>, Refusal> {
-    Ok(Json(gateway.coordinator.saved_queries(&caller).await?))
+async fn saved(State(gateway): Shared, Authenticated(caller): Authenticated) -> Result<Json<Value>, Refusal> {
+    let shown = |SavedQuery { owner, name, sql, until, largest, team }| json!({ "owner": owner, "name": name, "sql": sql, "until": until, "largest": largest, "team": team });
+    Ok(Json(gateway.coordinator.saved_queries(&caller).await?.into_iter().map(shown).collect()))
 }
 
 #[derive(Deserialize)]
 struct Save {
     sql: String,
     until: Option<f64>,
+    largest: Option<Largest>,
     team: Option<String>,
     /// With `false`, a name that is in use is refused.
     replace: Option<bool>,
@@ -166,11 +165,11 @@ async fn save(
     Path(name): Path<String>,
     body: Bytes,
 ) -> Result<Json<Value>, Refusal> {
-    let advice =
-        r#"send {"sql": "SELECT ...", "until": 0.01, "team": "pricing"}, of which only sql is needed"#;
-    let Save { sql, until, team, replace } = serde_json::from_slice(&body)
-        .map_err(|error| Error::user("bad_request", format!("{error}; {advice}")))?;
-    let query = SavedQuery { owner: caller.name.clone(), name: name.clone(), sql, until, team };
+    let advice = r#"send {"sql": "SELECT ...", "until": 0.01, "largest": 100, "team": "pricing"}, of which only sql is needed"#;
+    let Save { sql, until, largest, team, replace } = serde_json::from_slice(&body)
+        .map_err(|error| Error::user(Code::BadRequest, format!("{error}; {advice}")))?;
+    let largest = largest.map(String::from);
+    let query = SavedQuery { owner: caller.name.clone(), name: name.clone(), sql, until, largest, team };
     gateway
         .audit(&caller, "save", &name)
         .of(gateway.coordinator.save_query(query, replace.unwrap_or(true), &caller))

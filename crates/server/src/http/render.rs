@@ -30,7 +30,10 @@ const ROWS_AT_A_TIME: usize = 1 << 16;
 /// Beyond this, a JSON number is not read back exactly.
 const MAX_SAFE_INTEGER: u128 = 1 << 53;
 
-pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Bytes> {
+pub fn lines(
+    mut updates: BoxStream<'static, Update>,
+    require_welcome: impl Fn() -> Result<()>,
+) -> impl Stream<Item = Bytes> {
     async_stream::stream! {
         while let Some(update) = updates.next().await {
             let mut piece = head(&update);
@@ -49,6 +52,10 @@ pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Byte
                 for row in part {
                     if piece.len() >= PIECE_BYTES {
                         yield std::mem::take(&mut piece).into();
+                        // A query that still runs will say why it fails.
+                        if matches!(update.state, State::Exact | State::Stopped) && require_welcome().is_err() {
+                            return;
+                        }
                     }
                     piece.extend((row > 0).then_some(b','));
                     write_row(&columns, row - first, &mut piece);
@@ -106,6 +113,9 @@ pub fn fields(update: &Update) -> Value {
         "columns": columns,
         "estimated": update.estimated,
     });
+    if update.provisional.contains(&true) {
+        head["provisional"] = json!(update.provisional);
+    }
     if let Some(notice) = &update.notice {
         head["notice"] = json!(notice);
     }

@@ -10,9 +10,9 @@ mod renewals;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ballpark_catalog::{Access, GROUP, Issuer, Setting, Snapshot};
+use ballpark_catalog::{Access, GROUP, Issuer, Setting, Snapshot, login_name};
 use ballpark_cluster::{Caller, Coordinator, Role, TokenUsers};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use itertools::Itertools;
@@ -56,7 +56,7 @@ pub struct Oidc {
     /// The flags on which a session rests.
     pub terms: String,
     key: [u8; 32],
-    pub renewals: Renewals,
+    renewals: Renewals,
 }
 
 /// What the browser keeps in a cookie while it is away at the provider.
@@ -78,6 +78,12 @@ struct Session {
     /// How often its user had lost groups when it began.
     #[serde(default)]
     losses: usize,
+    /// And how often they had been shut out.
+    #[serde(default)]
+    times_shut_out: usize,
+    /// What it is revoked by, if the provider refuses to renew its sign-in.
+    #[serde(default)]
+    id: String,
 }
 
 /// The purpose keeps an attempt from passing for a session.
@@ -100,7 +106,7 @@ struct Discovery {
 impl Oidc {
     pub fn new(options: OidcOptions) -> Result<Self> {
         let unusable =
-            |error| Error::user("bad_settings", format!("cannot reach out to the provider: {error}"));
+            |error| Error::user(Code::BadSettings, format!("cannot reach out to the provider: {error}"));
         require_tls(&options.issuer)?;
         let mut http =
             reqwest::Client::builder().timeout(PROVIDER_WITHIN).redirect(reqwest::redirect::Policy::none());
@@ -186,10 +192,11 @@ impl Oidc {
         self.options.role_of(identity).is_some()
     }
 
-    /// Who that is here, and their session.
+    /// Who that is here, and their session. It lasts for no longer than the provider honours the `renewal`.
     pub fn admit(
         &self,
         claims: &Value,
+        renewal: Option<Renewal>,
         coordinator: &Coordinator,
         users: &TokenUsers,
     ) -> Result<(Caller, String)> {
@@ -198,8 +205,11 @@ impl Oidc {
         let losses = coordinator.losses_of(&caller.name, &now.people);
         caller.require_not_shut_out(&now.access)?;
         self.require_no_escape(claims, &caller, &now.access, users)?;
+        let times_shut_out = now.people.times_shut_out(&login_name(&caller.name));
+        let id = format!("session {:x}", rand::random::<u128>());
         let sign = |caller: &Caller, has_more_groups| {
-            let session = Session { caller: caller.clone(), has_more_groups, losses };
+            let session =
+                Session { caller: caller.clone(), has_more_groups, losses, times_shut_out, id: id.clone() };
             self.sign(&purpose_of_sessions(now), self.options.session, session)
         };
         let has_more_groups = sign(&caller, false)?.len() > MAX_TOKEN_BYTES;
@@ -210,8 +220,11 @@ impl Oidc {
             });
         }
         match sign(&caller, has_more_groups)? {
-            session if session.len() <= MAX_TOKEN_BYTES => Ok((caller, session)),
-            _ => Err(Error::user("too_large", "you are in too many groups; have the provider send fewer")),
+            session if session.len() <= MAX_TOKEN_BYTES => {
+                self.renewals.keep(&self.identity(claims)?, renewal, id, self.options.session);
+                Ok((caller, session))
+            }
+            _ => Err(Error::user(Code::TooLarge, "you are in too many groups; have the provider send fewer")),
         }
     }
 
@@ -249,7 +262,10 @@ impl Oidc {
         let is_named = self.options.roles.iter().any(|(to, _)| to.strip_prefix("user:") == Some(name));
         if caller.needs_prefix && !is_named && users.contains_key(name) {
             let advice = format!("if that is you, ask for user:{name} to be named in --oidc-role");
-            return Err(Error::user("forbidden", format!("{name} is the name of a token's user; {advice}")));
+            return Err(Error::user(
+                Code::Forbidden,
+                format!("{name} is the name of a token's user; {advice}"),
+            ));
         }
         // A group that somebody has named after a token's user must not have that user's grants.
         let is_only_a_user = |name: &str| users.get(name).is_some_and(|grantees| grantees.contains(name));
@@ -259,8 +275,14 @@ impl Oidc {
 
     /// One that has a former group has ended. Taking only that group from it could lift the group's limits.
     pub fn session(&self, token: &str, coordinator: &Coordinator) -> Option<Caller> {
-        let Session { mut caller, has_more_groups, losses } =
-            self.open(&purpose_of_sessions(&coordinator.catalog.known()), token)?;
+        let now = coordinator.catalog.known();
+        let Session { mut caller, has_more_groups, losses, times_shut_out, id } =
+            self.open(&purpose_of_sessions(&now), token)?;
+        if now.people.times_shut_out(&login_name(&caller.name)) > times_shut_out
+            || coordinator.is_revoked(&id, &now.people)
+        {
+            return None;
+        }
         if has_more_groups {
             let named = coordinator.named_groups_of(&caller.name);
             caller.groups = caller.groups.into_iter().chain(named).unique().collect();
@@ -360,7 +382,7 @@ impl OidcOptions {
                 let advice =
                     "if its users cannot choose their addresses, the coordinators need --oidc-trust-email";
                 Err(Error::user(
-                    "unauthenticated",
+                    Code::Unauthenticated,
                     format!("the provider does not say that it has verified {name}; {advice}"),
                 ))
             }
@@ -388,7 +410,7 @@ impl OidcOptions {
         let name = &caller.name;
         let role = self.role_of(&caller).ok_or_else(|| {
             let advice = "ask whoever runs the cluster to name one of your groups in --oidc-role";
-            Error::user("forbidden", format!("{name} has no role here; {advice}"))
+            Error::user(Code::Forbidden, format!("{name} has no role here; {advice}"))
         })?;
         Ok(Caller { role, ..caller })
     }
@@ -423,7 +445,7 @@ fn from_provider(caller: Caller) -> Caller {
 
 async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
     let away =
-        |error: reqwest::Error| Error::transient("unavailable", format!("the provider fails: {error}"));
+        |error: reqwest::Error| Error::transient(Code::Unavailable, format!("the provider fails: {error}"));
     let reply = request.send().await.map_err(away)?;
     let is_busy = [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&reply.status());
     if reply.status().is_client_error() && !is_busy {
@@ -437,10 +459,10 @@ fn require_tls(url: &str) -> Result<Url> {
     let is_safe = |url: &Url| {
         url.scheme() == "https" || matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
     };
-    let unsafe_url = || Error::user("bad_settings", format!("the provider needs an https URL, not {url}"));
+    let unsafe_url = || Error::user(Code::BadSettings, format!("the provider needs an https URL, not {url}"));
     Url::parse(url).ok().filter(is_safe).ok_or_else(unsafe_url)
 }
 
 fn refused(why: &str) -> Error {
-    Error::user("unauthenticated", format!("{why}; sign in again"))
+    Error::user(Code::Unauthenticated, format!("{why}; sign in again"))
 }

@@ -1,16 +1,17 @@
-//! Asking the provider again about those who have signed in here, so that they lose a group without another sign-in.
+//! Asking the provider again about those who have signed in here, so that they lose a group or their sessions without another sign-in.
 //!
 //! That takes a refresh token, which is kept only in this coordinator's memory. A provider refuses one alike for a user who is
-//! disabled and for one who has merely logged out of it, so a refusal ends only the asking.
+//! disabled and for one who has merely logged out of it. So a refusal ends their sessions, which only the latter can replace, and
+//! leaves their views alone. Each session is revoked singly, since a later sign-in at another coordinator may be what caused the refusal.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use ballpark_cluster::Caller;
 use ballpark_error::Result;
 use futures::{StreamExt, stream};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::time::sleep;
@@ -22,6 +23,11 @@ use crate::gateway::Gateway;
 const ASK_EVERY: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 8;
+/// A session is remembered for so long after it has expired, since the clock of another coordinator may be behind.
+const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+
+/// The ids of sessions, each with the time from which it may be forgotten.
+type Sessions = HashMap<String, Instant>;
 
 #[derive(Clone)]
 pub struct Renewal {
@@ -32,6 +38,14 @@ pub struct Renewal {
     has_given_groups: bool,
     /// Those of its sign-in that every answer since has had.
     groups: Vec<String>,
+    /// That of its sign-in, and those of the renewals whose place it took.
+    sessions: Sessions,
+}
+
+enum Answer {
+    Refusal,
+    Groups(Box<Caller>),
+    NoWordOfGroups,
 }
 
 impl Renewal {
@@ -43,47 +57,80 @@ impl Renewal {
             asked: Instant::now(),
             has_given_groups: false,
             groups: Vec::new(),
+            sessions: Sessions::new(),
         })
     }
 }
 
-/// Of each user's last sign-in here.
 #[derive(Default)]
-pub struct Renewals(Mutex<HashMap<String, Renewal>>);
+pub struct Renewals {
+    /// Of each user's last sign-in here.
+    last: Mutex<HashMap<String, Renewal>>,
+    /// The catalog is to have these among its revocations, until they have expired.
+    refused: Mutex<Sessions>,
+}
 
 impl Renewals {
-    pub fn keep(&self, user: &Caller, renewal: Option<Renewal>) {
-        self.0.lock().extend(
-            renewal.map(|renewal| (user.name.clone(), Renewal { groups: user.groups.clone(), ..renewal })),
-        );
+    pub fn keep(&self, user: &Caller, renewal: Option<Renewal>, session: String, life: Duration) {
+        let (Some(renewal), now, mut last) = (renewal, Instant::now(), self.last.lock()) else { return };
+        let mut sessions = last.remove(&user.name).map(|it| it.sessions).unwrap_or_default();
+        sessions.retain(|_, until| now < *until);
+        sessions.insert(session, now + life + CLOCK_SLACK);
+        last.insert(user.name.clone(), Renewal { groups: user.groups.clone(), sessions, ..renewal });
     }
 }
 
 impl Oidc {
-    /// `None` if the provider does not tell the user's groups.
-    async fn ask_again(&self, renewal: &mut Renewal) -> Result<Option<Caller>> {
+    async fn ask_again(&self, renewal: &mut Renewal) -> Result<Answer> {
         let provider = self.discover().await?;
         let grant = vec![("grant_type", "refresh_token"), ("refresh_token", &renewal.refresh_token)];
-        let tokens = self.redeem(grant, &provider).await?;
+        let tokens = match self.redeem(grant, &provider).await {
+            Err(error) if !error.is_transient() => return Ok(Answer::Refusal),
+            tokens => tokens?,
+        };
         if let Some(next) = tokens["refresh_token"].as_str() {
             renewal.refresh_token = next.into();
         }
         let claims = self.claims(&tokens, None, &provider).await?;
         let identity = self.identity(&claims)?;
         renewal.has_given_groups |= !claims[&self.options.groups_claim].is_null();
-        Ok((renewal.has_given_groups && !self.has_untold_groups(&claims)).then_some(identity))
+        let is_told = renewal.has_given_groups && !self.has_untold_groups(&claims);
+        Ok(if is_told { Answer::Groups(identity.into()) } else { Answer::NoWordOfGroups })
     }
 }
 
 impl Gateway {
     pub async fn keep_asking_provider(&self) -> Infallible {
         let Some(oidc) = &self.oidc else { return std::future::pending().await };
+        tokio::select! {
+            never = self.keep_renewing(oidc) => never,
+            never = self.keep_revoking(&oidc.renewals) => never,
+        }
+    }
+
+    async fn keep_revoking(&self, renewals: &Renewals) -> Infallible {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let (now, known) = (Instant::now(), self.coordinator.catalog.known());
+            let (mut ended, expired): (Vec<_>, HashSet<_>) =
+                renewals.refused.lock().iter().partition_map(|(id, until)| {
+                    if now < *until { Either::Left(id.clone()) } else { Either::Right(id.clone()) }
+                });
+            ended.retain(|id| !self.coordinator.is_revoked(id, &known.people));
+            match self.coordinator.record_tokens(&expired, &ended).await {
+                Ok(()) => renewals.refused.lock().retain(|id, _| !expired.contains(id)),
+                Err(error) => tracing::debug!(%error, "cannot tell the catalog of ended sessions yet"),
+            }
+        }
+    }
+
+    async fn keep_renewing(&self, oidc: &Oidc) -> Infallible {
         loop {
             sleep(LOOK_EVERY).await;
             let is_due = |(_, it): &(&String, &Renewal)| it.asked.elapsed() >= it.every;
             let due = oidc
                 .renewals
-                .0
+                .last
                 .lock()
                 .iter()
                 .filter(is_due)
@@ -96,30 +143,37 @@ impl Gateway {
     async fn renew(&self, oidc: &Oidc, user: String, mut renewal: Renewal) {
         let last_asked = std::mem::replace(&mut renewal.asked, Instant::now());
         let (had, answer) = (renewal.groups.clone(), oidc.ask_again(&mut renewal).await);
-        if let Ok(Some(identity)) = &answer {
+        if let Ok(Answer::Groups(identity)) = &answer {
             renewal.groups.retain(|group| identity.groups.contains(group));
         }
         let groups = renewal.groups.clone();
         {
-            let mut renewals = oidc.renewals.0.lock();
+            let mut renewals = oidc.renewals.last.lock();
             match (renewals.get_mut(&user).filter(|it| it.asked == last_asked), &answer) {
                 // They have signed in meanwhile.
                 (None, _) => return,
-                (_, Err(error)) if !error.is_transient() => drop(renewals.remove(&user)),
+                (_, Ok(Answer::Refusal)) => {
+                    tracing::info!(
+                        user,
+                        "the provider has refused a renewal, so the user must sign in again"
+                    );
+                    renewals.remove(&user);
+                    return oidc.renewals.refused.lock().extend(renewal.sessions);
+                }
                 (Some(kept), _) => *kept = renewal,
             }
         }
         let outcome = match answer {
             // Some providers only repeat what they said at the sign-in. So an answer adds no group, and a later sign-in's word stands.
-            Ok(Some(identity))
+            Ok(Answer::Groups(identity))
                 if identity.name == user
                     && groups != had
                     && !self.coordinator.has_former_groups(
-                        &Caller { groups: had.clone(), ..identity.clone() },
+                        &Caller { groups: had.clone(), ..*identity.clone() },
                         usize::MAX,
                     ) =>
             {
-                self.heed_provider(oidc, &Caller { groups, ..identity }).await
+                self.heed_provider(oidc, &Caller { groups, ..*identity }).await
             }
             answer => answer.map(drop),
         };

@@ -4,7 +4,7 @@
 //! of its token and its number, and any coordinator that is shown the token can make that key again.
 
 use ballpark_cluster::Interrupt;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use sha2::{Digest, Sha256};
 
 /// The bits of a number that tell whose it is. The others are random.
@@ -20,7 +20,7 @@ pub fn key_of(pid: i32, token: &str) -> Result<Interrupt> {
     Some(key(pid, token)).filter(|key| key.connection == pid).ok_or_else(|| {
         let advice = "to stop anybody else's query, use `ballpark cancel`";
         Error::user(
-            "unsupported",
+            Code::Unsupported,
             format!("{pid} is no pg_backend_pid() of a connection with this token; {advice}"),
         )
     })

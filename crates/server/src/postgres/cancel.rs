@@ -1,7 +1,7 @@
 //! A client sends one cancel, at any moment of an exchange: from its first message until the server is ready again.
 
 use ballpark_cluster::{Cancellation, Interruptible};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::select_all;
 use tokio_util::sync::CancellationToken;
@@ -45,5 +45,5 @@ impl Cancel {
 }
 
 fn cancelled() -> Error {
-    Error::user("cancelled", "the query was cancelled")
+    Error::user(Code::Cancelled, "the query was cancelled")
 }

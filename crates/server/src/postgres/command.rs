@@ -1,7 +1,7 @@
 //! Telling a PostgreSQL client's statements apart. Besides queries, drivers send settings, transactions and questions
 //! about `pg_catalog`, none of which the planner knows.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem, Statement, Value,
 };
@@ -34,6 +34,8 @@ pub enum Command {
     /// A prepared statement's name, or `all`.
     Deallocate(String),
     Discard,
+    /// Pools send it to reset a connection. Nobody can listen, so there is nothing to do.
+    Unlisten,
     BackendPid,
     /// A call of this function, to stop the statement of the connection with that number.
     StopBackend {
@@ -59,12 +61,12 @@ impl Command {
         let words = Vec::from_iter(words.iter().map(String::as_str));
         if words.starts_with(&["select"]) && words.windows(2).any(|pair| pair == ["set_config", "("]) {
             let form = "call set_config by itself, with constants: SELECT set_config('name', 'value', false)";
-            return set_config(sql).ok_or_else(|| Error::user("unsupported", form));
+            return set_config(sql).ok_or_else(|| Error::user(Code::Unsupported, form));
         }
         Self::of_words(&words, ends_in_default, sql).ok_or_else(|| {
             let message =
                 format!("this {} cannot be read; is a semicolon missing after it?", text::verb(sql));
-            Error::user("bad_sql", message)
+            Error::user(Code::BadSql, message)
         })
     }
 
@@ -100,11 +102,12 @@ impl Command {
             ["show", "transaction", "isolation", "level"] => Self::Show("transaction_isolation".into()),
             ["show", "time", "zone"] => Self::Show("timezone".into()),
             ["show", "ballpark", ".", name] => Self::Show(format!("ballpark.{}", name.to_lowercase())),
-            ["show", name] if !["tables", "views", "grants", "projections"].contains(name) => {
+            ["show", name] if !["tables", "views", "grants", "projections", "schemas"].contains(name) => {
                 Self::Show(name.to_lowercase())
             }
             ["deallocate", name] | ["deallocate", "prepare", name] => Self::Deallocate(name.to_string()),
             ["release" | "reset" | "deallocate", ..] => return None,
+            ["unlisten", _] => Self::Unlisten,
             ["discard", "all"] => Self::Discard,
             ["select", "pg_backend_pid", "(", ")"] => Self::BackendPid,
             ["select", function @ ("pg_cancel_backend" | "pg_terminate_backend"), "(", rest @ ..]
@@ -130,7 +133,16 @@ pub fn commits(sql: &str) -> bool {
 /// Reads what follows `SET`, `SET SESSION` or `SET LOCAL`.
 fn assignments(words: &[&str], ends_in_default: bool, is_local: bool) -> Option<Vec<Assignment>> {
     let one = |name: &str, value: &[&str]| {
-        let text = (!ends_in_default || value.len() > 1).then(|| value.concat());
+        // The words have lost their quotes, which a schema's capitals need.
+        let spelled = |word: &&str| match name == "search_path"
+            && *word != word.to_lowercase()
+            && !word.contains([',', '"'])
+        {
+            true => ballpark_sql::quoted(word),
+            false => word.to_string(),
+        };
+        let text =
+            (!ends_in_default || value.len() > 1).then(|| value.iter().map(spelled).collect::<String>());
         is_list(value).then(|| vec![Assignment::new(name, text.as_deref(), is_local)])
     };
     match words {

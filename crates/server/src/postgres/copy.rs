@@ -1,6 +1,6 @@
 //! `COPY (query) TO STDOUT`, which is how the ADBC driver fetches every result, and what psql's `\copy` sends.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use bytes::{Buf, Bytes};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pgwire::messages::data::DataRow;
@@ -18,10 +18,7 @@ pub enum Format {
 pub fn parse(sql: &str) -> Result<(&str, Format)> {
     let unsupported = || {
         let forms = "COPY (SELECT ...) TO STDOUT, with FORMAT csv, HEADER or FORMAT binary";
-        Error::user(
-            "unsupported",
-            format!("the one form of COPY is {forms}; to add rows, use `ballpark load`"),
-        )
+        Error::user(Code::Unsupported, format!("the forms of COPY are {forms}; and COPY table FROM STDIN"))
     };
     let tokens = text::tokens(sql).unwrap_or_default();
     let close = text::closing(&tokens, 1).ok_or_else(unsupported)?;

@@ -1,6 +1,6 @@
 //! DECLARE, FETCH and CLOSE, by which Ibis and others read a result a part at a time.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use crate::text;
@@ -24,7 +24,10 @@ impl<'a> Cursor<'a> {
         let words: Vec<_> = words.iter().map(String::as_str).collect();
         let unsupported = || {
             let forms = "DECLARE name CURSOR FOR SELECT ..., FETCH count FROM name, and CLOSE name";
-            Error::user("unsupported", format!("a cursor only goes forward, within a transaction: {forms}"))
+            Error::user(
+                Code::Unsupported,
+                format!("a cursor only goes forward, within a transaction: {forms}"),
+            )
         };
         Ok(Some(match words[..] {
             ["declare", name, "cursor", "for", ..]

@@ -1,6 +1,6 @@
 //! An array as the parameter of `= ANY(..)`, which is how PostgreSQL's drivers pass a list.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::NO_ITEMS;
 use bytes::Buf;
 use pgwire::api::Type;
@@ -63,13 +63,13 @@ pub fn is_array(oid: u32) -> bool {
 /// Anywhere else a list would be taken for one text.
 pub fn misplaced() -> Error {
     Error::user(
-        "bad_sql",
+        Code::BadSql,
         "a parameter can be a list only as in `x = ANY($1)` or `x <> ALL($1)`, and never follows IN",
     )
 }
 
 fn unreadable() -> Error {
-    Error::user("bad_value", "the parameter of ANY or ALL must be an array of one dimension")
+    Error::user(Code::BadValue, "the parameter of ANY or ALL must be an array of one dimension")
 }
 
 /// A count of dimensions, flags, the items' type, each dimension's length and first index, and each item after its length.

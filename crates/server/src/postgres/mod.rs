@@ -10,6 +10,7 @@ mod backend;
 mod cancel;
 mod command;
 mod copy;
+mod copy_in;
 mod cursor;
 mod lists;
 mod pg_catalog;
@@ -28,11 +29,11 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use ballpark_cluster::Interruptible;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::afford_tokens;
-use futures::FutureExt;
+use futures::{FutureExt, SinkExt, StreamExt};
 use parking_lot::Mutex;
-use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
+use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
@@ -45,12 +46,13 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::door::{Held, Unfetched, Visitor};
-use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::listen::GREETING;
+use crate::liveness::ClientLiveness;
 use crate::text;
 use crate::weight::weighing;
 use cancel::Cancel;
+use copy_in::CopyIn;
 use cursor::Cursor;
 use session::{Reply, Session};
 use transaction::Next;
@@ -84,10 +86,10 @@ impl Postgres {
         socket: TcpStream,
         tls: Option<TlsAcceptor>,
         visitor: &Visitor,
-        earshot: Earshot,
+        liveness: ClientLiveness,
     ) -> io::Result<()> {
         let greeting =
-            timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &earshot, visitor));
+            timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &liveness, visitor));
         let Some(Greeted { wire, token, key, settings }) = greeting.await?? else { return Ok(()) };
         let by_token = backend::new_key(&token);
         let pid = by_token.connection;
@@ -95,7 +97,7 @@ impl Postgres {
         let mut conversation = Conversation {
             wire,
             told_zone: settings.time_zone().into(),
-            session: Session::new(self.gateway.clone(), earshot, token, pid, settings),
+            session: Session::new(self.gateway.clone(), liveness, token, pid, settings),
             cancel: Cancel::watch(&cancels),
             cancels,
             statements: HashMap::new(),
@@ -104,7 +106,8 @@ impl Postgres {
             held: visitor.hold(),
             unfetched: visitor.hold_rows(),
         };
-        let ended = conversation.hold(visitor).await;
+        // Every connection's task would otherwise have room for the largest statement, a stranger's too.
+        let ended = Box::pin(conversation.hold(visitor)).await;
         _ = conversation.session.roll_back();
         ended
     }
@@ -238,8 +241,8 @@ impl Conversation {
             };
             let Some(message) = message else { return Ok(()) };
             if ends_exchange {
-                // psycopg sends one after its last Sync, and is idle all the same.
-                if matches!(message, In::Flush(_)) {
+                // psycopg sends one after its last Sync, and is idle all the same. The others are left over from a COPY that has failed.
+                if matches!(message, In::Flush(_) | In::CopyData(_) | In::CopyDone(_) | In::CopyFail(_)) {
                     continue;
                 }
                 self.cancel = Cancel::watch(&self.cancels);
@@ -292,7 +295,7 @@ impl Conversation {
                 self.commit_batch().await?;
                 return Ok(self.wire.flush().await?);
             }
-            _ => return Err(Error::user("unsupported", "this message has no use here")),
+            _ => return Err(Error::user(Code::Unsupported, "this message has no use here")),
         };
         Ok(self.wire.send(reply).await?)
     }
@@ -369,7 +372,7 @@ impl Conversation {
         let sql = match text::statements(&query)[..] {
             [] => String::new(),
             [sql] => sql.to_owned(),
-            _ => return Err(Error::user("bad_sql", "only one statement can be prepared at a time")),
+            _ => return Err(Error::user(Code::BadSql, "only one statement can be prepared at a time")),
         };
         type_oids.resize(type_oids.len().max(text::parameter_count(&sql)), 0);
         if !type_oids.is_empty() && text::has_parameter_for_list(&sql) {
@@ -378,7 +381,7 @@ impl Conversation {
         let kept = self.statements.values().map(|it| it.sql.len() + size_of_val(&it.parameter_types[..]));
         if kept.sum::<usize>() + sql.len() > MAX_STATEMENT_BYTES {
             return Err(Error::user(
-                "too_large",
+                Code::TooLarge,
                 "this connection's prepared statements are too long; close some",
             ));
         }
@@ -394,7 +397,7 @@ impl Conversation {
             name.unwrap_or_default(),
             prepared,
             MAX_STATEMENTS,
-            "duplicate_statement",
+            Code::DuplicateStatement,
         )?;
         Ok(Out::ParseComplete(ParseComplete::new()))
     }
@@ -433,7 +436,7 @@ impl Conversation {
             bind.portal_name.unwrap_or_default(),
             portal,
             MAX_PORTALS,
-            "duplicate_cursor",
+            Code::DuplicateCursor,
         )?;
         Ok(Out::BindComplete(BindComplete::new()))
     }
@@ -526,6 +529,8 @@ impl Conversation {
             None => {
                 let next = match text::changes_tables(&sql) {
                     true => timeout(TIME_TO_SYNC, self.wire.next()).await.unwrap_or(Ok(Next::More))?,
+                    // What follows a COPY is known only after its rows. A Sync before those means nothing.
+                    false if CopyIn::of(&sql).is_some() => Next::Flush,
                     false => Next::More,
                 };
                 self.session.cap = cap;
@@ -566,7 +571,7 @@ impl Conversation {
         };
         let is_as_told = |columns: &Schema| outline(columns) == outline(&told.columns);
         let stale = |advice| {
-            Error::user(wire::STALE_STATEMENT, format!("cached plan must not change result type{advice}"))
+            Error::user(Code::StaleStatement, format!("cached plan must not change result type{advice}"))
         };
         match &told.sql {
             _ if is_as_told(rows.schema_ref()) => Ok(rows.clone()),
@@ -581,7 +586,34 @@ impl Conversation {
     async fn run(&mut self, sql: &str, next: Next) -> Result<Reply> {
         match Cursor::of(sql)? {
             Some(cursor) => self.obey(cursor).await,
+            // A load's future is large, and few conversations need room for one.
+            None if let Some(copy) = CopyIn::of(sql) => Box::pin(self.copy_in(sql, copy?, next)).await,
             None => self.run_in_session(sql, next).await,
+        }
+    }
+
+    /// A cancel counts until the client has sent all its rows. After that the load may be committing.
+    async fn copy_in(&mut self, sql: &str, copy: CopyIn, next: Next) -> Result<Reply> {
+        let columns = self.cancel.or(self.session.plan_copy(sql, &copy, next)).await?;
+        let (code, width) = (i16::from(copy.dialect.is_none()), columns.given.len());
+        self.wire
+            .send(Out::CopyInResponse(CopyInResponse::new(code as i8, width as i16, vec![code; width])))
+            .await?;
+        self.wire.flush().await?;
+        let (mut sender, data) = futures::channel::mpsc::channel(1);
+        let receiving = async {
+            while let Some(bytes) = self.cancel.or(self.wire.copy_data()).await.transpose() {
+                let is_last = bytes.is_err();
+                if sender.send(bytes).await.is_err() || is_last {
+                    break;
+                }
+            }
+            drop(sender);
+            std::future::pending().await
+        };
+        tokio::select! {
+            reply = self.session.copy_in(&columns.table, next, copy.rows(columns.clone(), data.boxed())) => reply,
+            never = receiving => never,
         }
     }
 
@@ -589,7 +621,7 @@ impl Conversation {
     async fn obey(&mut self, cursor: Cursor<'_>) -> Result<Reply> {
         Ok(match cursor {
             Cursor::Declare { query, .. } if !text::only_reads(query) => {
-                return Err(Error::user("bad_sql", "a cursor takes a query"));
+                return Err(Error::user(Code::BadSql, "a cursor takes a query"));
             }
             Cursor::Declare { name, query } => {
                 let portal = Portal {
@@ -603,7 +635,7 @@ impl Conversation {
                 };
                 self.make_room(portal.sql.len())?;
                 self.make_room_for_rows(portal.reply.as_ref().and_then(|reply| reply.rows.as_ref()))?;
-                keep(&mut self.portals, name, portal, MAX_PORTALS, "duplicate_cursor")?;
+                keep(&mut self.portals, name, portal, MAX_PORTALS, Code::DuplicateCursor)?;
                 Reply::tag("DECLARE CURSOR")
             }
             Cursor::Fetch { name, count } => {
@@ -615,7 +647,7 @@ impl Conversation {
                     None => self.run_in_session(&sql, Next::More).await?,
                 };
                 let rows =
-                    reply.rows.take().ok_or_else(|| Error::user("bad_sql", "a cursor takes a query"))?;
+                    reply.rows.take().ok_or_else(|| Error::user(Code::BadSql, "a cursor takes a query"))?;
                 let count = count.min(rows.num_rows());
                 let unread = Some(self.session.count(&rows)?);
                 (reply.rows, reply.unread) = (Some(after(&rows, count)), None);
@@ -645,7 +677,7 @@ impl Conversation {
         let statement = ballpark_cluster::Cancellation::default();
         let mut reply = tokio::select! {
             reply = cancel.until_commit(&statement, self.session.run(sql, next, &statement)) => reply?,
-            () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
+            () = self.wire.closed() => return Err(Error::user(Code::Cancelled, "the client disconnected")),
         };
         if let Some(stage) = reply.closes {
             self.close_portals_from(stage);
@@ -668,8 +700,18 @@ impl Conversation {
         });
     }
 
+    /// The first is sent whatever comes, since it may tell of a change that has taken effect.
+    fn pieces(&self, rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
+        const ROWS_AT_A_TIME: usize = 1024;
+        let (cancel, require_welcome) = (self.cancel.clone(), self.session.welcome_check());
+        let pieces = ballpark_cluster::checked_pieces(rows.clone(), ROWS_AT_A_TIME).enumerate();
+        pieces.map(
+            move |(at, piece)| if at == 0 { piece } else { cancel.check().and(require_welcome()).and(piece) },
+        )
+    }
+
     async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
-        for piece in pieces(rows, self.cancel.clone()) {
+        for piece in self.pieces(rows) {
             let piece = piece?;
             values::require_no_zero_bytes(&piece, formats)?;
             for row in values::rows(&piece, formats, self.session.zone()?.as_ref())? {
@@ -686,7 +728,7 @@ impl Conversation {
         self.wire.send(Out::CopyOutResponse(response)).await?;
         let mut head = format.head(rows.schema_ref().fields().iter().map(|field| field.name()));
         let mut message = |data: &[u8]| [&std::mem::take(&mut head)[..], data].concat();
-        for piece in pieces(rows, self.cancel.clone()) {
+        for piece in self.pieces(rows) {
             for row in values::rows(&piece?, &[code], self.session.zone()?.as_ref())? {
                 self.wire.send(Out::CopyData(CopyData::new(message(&format.row(&row)).into()))).await?;
             }
@@ -707,13 +749,6 @@ fn after(rows: &RecordBatch, count: usize) -> RecordBatch {
     }
 }
 
-/// The first is sent whatever comes, since it may tell of a change that has taken effect.
-fn pieces(rows: &RecordBatch, cancel: Cancel) -> impl Iterator<Item = Result<RecordBatch>> {
-    const ROWS_AT_A_TIME: usize = 1024;
-    let pieces = ballpark_cluster::checked_pieces(rows.clone(), ROWS_AT_A_TIME).enumerate();
-    pieces.map(move |(at, piece)| if at == 0 { piece } else { cancel.check().and(piece) })
-}
-
 /// The places of a decimal may follow a parameter's value, and JDBC reads all later rows by what it is told once. So with
 /// parameters, none are stated.
 fn description(schema: Option<&SchemaRef>, formats: &[i16], has_parameters: bool) -> Out {
@@ -724,8 +759,9 @@ fn description(schema: Option<&SchemaRef>, formats: &[i16], has_parameters: bool
 }
 
 fn find<'a, T>(kept: &'a mut HashMap<String, T>, name: &str) -> Result<&'a mut T> {
-    let missing =
-        || Error::user("unknown_statement", format!("there is no prepared statement or portal \"{name}\""));
+    let missing = || {
+        Error::user(Code::UnknownStatement, format!("there is no prepared statement or portal \"{name}\""))
+    };
     kept.get_mut(name).ok_or_else(missing)
 }
 
@@ -734,7 +770,7 @@ fn keep<T>(
     name: String,
     value: T,
     limit: usize,
-    code_if_taken: &str,
+    code_if_taken: Code,
 ) -> Result<()> {
     if !name.is_empty() && kept.contains_key(&name) {
         return Err(Error::user(
@@ -743,10 +779,13 @@ fn keep<T>(
         ));
     }
     if name.len() > MAX_NAME_BYTES {
-        return Err(Error::user("too_large", format!("a name is limited to {MAX_NAME_BYTES} bytes")));
+        return Err(Error::user(Code::TooLarge, format!("a name is limited to {MAX_NAME_BYTES} bytes")));
     }
     if kept.len() >= limit && !kept.contains_key(&name) {
-        return Err(Error::user("too_large", format!("this connection keeps {limit} of these; close some")));
+        return Err(Error::user(
+            Code::TooLarge,
+            format!("this connection keeps {limit} of these; close some"),
+        ));
     }
     kept.insert(name, value);
     Ok(())

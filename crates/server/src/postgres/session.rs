@@ -1,31 +1,34 @@
 //! One PostgreSQL connection's state, and what each command does to it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use arrow::array::{Array, ArrayRef, BooleanArray, Int32Array, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Clock, Setting};
-use ballpark_cluster::{Caller, Cancellation, Unread};
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{Clock, SearchPath, Setting, Table};
+use ballpark_cluster::{Caller, Cancellation, LoadRequest, Rows, TemporarySchema, Unread};
+use ballpark_error::{Code, Error, Result};
+use ballpark_plan::TextColumns;
 use ballpark_sql::{ParameterType, TimeKind};
 use ballpark_timezone::Zone;
+use futures::stream::BoxStream;
 use pgwire::messages::response::TransactionStatus;
 
 use super::command::Command;
+use super::copy_in::CopyIn;
 use super::cursor::Cursor;
 use super::settings::{Assignment, Isolation, Modes, Settings, Shown};
 use super::transaction::{Next, Transaction, only_reads};
 use super::{backend, copy, pg_catalog, values};
-use crate::earshot::Earshot;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
+use crate::liveness::ClientLiveness;
 use crate::precision::{Precision, unknown_setting};
 use crate::text;
 use crate::whole::Whole;
 
 pub struct Session {
     gateway: Arc<Gateway>,
-    earshot: Earshot,
+    liveness: ClientLiveness,
     /// Checked for each statement, so that revoking it reaches open connections.
     token: String,
     /// What `pg_backend_pid()` gives.
@@ -36,6 +39,10 @@ pub struct Session {
     transaction: Transaction,
     /// Who ran the last change. A rollback is recorded in their name, even if its cause is that their token is gone.
     changer: Option<Caller>,
+    /// It is opened for the connection's first statement, which tells whose it is.
+    temporary: OnceLock<TemporarySchema>,
+    /// How many tables that had after the connection's last change.
+    temporary_tables: usize,
     /// The most rows that the Execute in hand asks for.
     pub cap: Option<usize>,
 }
@@ -66,17 +73,25 @@ impl Reply {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, pid: i32, settings: Settings) -> Self {
+    pub fn new(
+        gateway: Arc<Gateway>,
+        liveness: ClientLiveness,
+        token: String,
+        pid: i32,
+        settings: Settings,
+    ) -> Self {
         let usual = gateway.authenticate(&token).map(|caller| gateway.precision(&caller)).unwrap_or_default();
         Self {
             gateway,
-            earshot,
+            liveness,
             token,
             pid,
             settings,
             usual,
             transaction: Transaction::default(),
             changer: None,
+            temporary: OnceLock::new(),
+            temporary_tables: 0,
             cap: None,
         }
     }
@@ -104,7 +119,7 @@ impl Session {
             return Ok(());
         }
         let message = "this transaction has failed, and runs no more statements; end it with ROLLBACK";
-        Err(Error::user("failed_transaction", message))
+        Err(Error::user(Code::FailedTransaction, message))
     }
 
     /// Whether it has anything to commit.
@@ -135,8 +150,10 @@ impl Session {
         if self.in_transaction() { Ok(()) } else { self.roll_back() }
     }
 
-    /// Fails if a client has gone on after a Flush that seemed to end its batch, and that batch had a lasting change.
+    /// Fails if a client has gone on after a Flush that seemed to end its batch, and that batch had a lasting change,
+    /// or if a change has run under `ballpark.autocommit`.
     pub fn roll_back(&mut self) -> Result<()> {
+        let has_lasting_change = self.transaction.has_lasting_change();
         let Transaction { settings, draft, .. } = std::mem::take(&mut self.transaction);
         if let Some(settings) = settings {
             self.settings = settings;
@@ -147,7 +164,7 @@ impl Session {
             }
         }
         let message = "some earlier changes had taken effect and were not rolled back, so look before you run them again";
-        if draft.has_committed() { Err(Error::user("not_rolled_back", message)) } else { Ok(()) }
+        if has_lasting_change { Err(Error::user(Code::NotRolledBack, message)) } else { Ok(()) }
     }
 
     async fn commit(&mut self, caller: &Caller, cancellation: &Cancellation) -> Result<()> {
@@ -160,17 +177,40 @@ impl Session {
         self.transaction.is_begun = false;
         let mut audit = self.gateway.audit(caller, "commit", &draft.names().join(", "));
         audit.unfinished = Some(cancellation.clone());
+        let temporary_tables = self.count_temporary_tables();
         let outcome = audit.of(self.gateway.coordinator.commit_draft(&draft, caller, cancellation)).await;
+        self.note_temporary_tables(temporary_tables);
         outcome.or_else(|error| self.roll_back().and(Err(error)))
+    }
+
+    fn count_temporary_tables(&self) -> usize {
+        let known = self.gateway.coordinator.catalog.known();
+        self.temporary.get().map_or(0, |schema| known.tables_in(&schema.name).count())
+    }
+
+    /// After a change, which found so many. If some had been lost by then, no later table makes up for them.
+    fn note_temporary_tables(&mut self, before: usize) {
+        self.temporary_tables =
+            if before < self.temporary_tables { usize::MAX } else { self.count_temporary_tables() };
     }
 
     fn caller(&self, next: Next) -> Result<Caller> {
         let caller = self.gateway.authenticate(&self.token)?;
+        let coordinator = &self.gateway.coordinator;
+        let temporary = self
+            .temporary
+            .get_or_init(|| coordinator.temporary_schemas.open(&caller.name, &coordinator.name));
         Ok(Caller {
+            search_path: Arc::new(SearchPath {
+                schemas: self.settings.search_path(),
+                private: None,
+                temporary: Some(temporary.name.clone()),
+                temporary_tables: self.temporary_tables,
+            }),
             statement_timeout: self.settings.statement_timeout()?,
             snapshot: self.transaction.snapshot,
-            clock: Clock { zone: self.settings.zone(), now: self.transaction.began },
-            address: self.earshot.address(),
+            clock: Clock { zone: self.settings.zone(), now: self.transaction.began, asked: None },
+            address: self.liveness.address(),
             transaction: Some(self.transaction.place(&self.settings, next)),
             ..caller
         })
@@ -188,6 +228,12 @@ impl Session {
     /// Before rows are sent that an earlier statement made.
     pub fn require_still_welcome(&self) -> Result<()> {
         self.gateway.require_not_shut_out(&self.gateway.authenticate(&self.token)?, "FETCH")
+    }
+
+    /// As [`Gateway::welcome_check`]. An answer of one piece never calls it, and so pays nothing.
+    pub fn welcome_check(&self) -> impl Fn() -> Result<()> + use<> {
+        let (gateway, token) = (self.gateway.clone(), self.token.clone());
+        move || gateway.welcome_check(gateway.authenticate(&token)?)()
     }
 
     /// The columns that running the statement would give, if it gives rows.
@@ -276,7 +322,9 @@ impl Session {
                 Reply::rows(one_text(&name, &value)?)
             }
             Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
+            Command::Unlisten => Reply::tag("UNLISTEN"),
             Command::Discard => {
+                (self.temporary, self.temporary_tables) = (OnceLock::new(), 0);
                 self.settings_to_change().reset_all();
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
             }
@@ -289,7 +337,7 @@ impl Session {
                 let refused = |error: &Error| self.gateway.audit(&caller, "query", sql).refused(error);
                 let (query, format) = copy::parse(sql).inspect_err(refused)?;
                 if !text::only_reads(query) {
-                    return Err(Error::user("unsupported", "COPY takes a query")).inspect_err(refused);
+                    return Err(Error::user(Code::Unsupported, "COPY takes a query")).inspect_err(refused);
                 }
                 let reply = Box::pin(self.run(query, next, cancellation)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
@@ -316,6 +364,7 @@ impl Session {
                     Whole { changed: Some(rows), notice, .. } => {
                         let tag = match text::verb(sql).as_str() {
                             "INSERT" => format!("INSERT 0 {rows}"),
+                            "TRUNCATE" => "TRUNCATE TABLE".into(),
                             "CREATE" => format!("SELECT {rows}"),
                             verb => format!("{verb} {rows}"),
                         };
@@ -375,7 +424,7 @@ impl Session {
         let is_behind = caller.snapshot.is_some()
             && !transaction.has_whole_history
             && gateway.may_read_history(sql, &caller);
-        let mut whole = self.gateway.whole(sql, self.precision()?, &caller, self.earshot.clone()).await?;
+        let mut whole = self.gateway.whole(sql, self.precision()?, &caller, self.liveness.clone()).await?;
         if is_behind && !whole.notice.as_ref().is_some_and(|it| it.contains(HISTORY_IS_BEHIND)) {
             whole.notice = Some(
                 whole.notice.map(|it| it + "; ").unwrap_or_default()
@@ -393,21 +442,62 @@ impl Session {
         cancellation: &Cancellation,
         caller: Caller,
     ) -> Result<Whole> {
-        let Self { gateway, settings, transaction, earshot, changer, .. } = self;
+        let temporary_tables = self.count_temporary_tables();
+        let Self { gateway, settings, transaction, liveness, changer, .. } = self;
         check_length(sql).and(transaction.require_changeable(settings, next)).inspect_err(|error| {
             gateway.audit(&caller, "query", sql).refused(error);
         })?;
         transaction.has_queried = true;
         *changer = Some(caller.clone());
-        gateway.change(sql, cancellation, &caller, earshot.clone()).await
+        let outcome = gateway.change(sql, cancellation, &caller, liveness.clone()).await;
+        self.note_temporary_tables(temporary_tables);
+        outcome.inspect(|_| self.transaction.note_change())
+    }
+
+    /// Settles a COPY's columns before its rows are asked for. They are as an INSERT's rows to a transaction.
+    pub async fn plan_copy(&mut self, sql: &str, copy: &CopyIn, next: Next) -> Result<Arc<TextColumns>> {
+        self.transaction.began.get_or_insert_with(SystemTime::now);
+        let (caller, coordinator) = (self.caller(next)?, &self.gateway.coordinator);
+        let planning = async {
+            check_length(sql).and(self.transaction.require_changeable(&self.settings, next))?;
+            let (latest, writer) = coordinator.present_for(&caller).await?;
+            let latest = writer.with_own_changes(latest)?;
+            let (table, columns, seen) =
+                (copy.table.clone(), copy.columns.clone(), writer.sight_of(&latest, &latest));
+            let columns =
+                coordinator.plan_aside(&caller, move || TextColumns::new(&table, &columns, &seen)).await?;
+            writer.require_load(&columns.table.name, &latest)?;
+            writer.draft_for_rows(&columns.table.name).map(|_| Arc::new(columns))
+        };
+        planning.await.inspect_err(|error| self.gateway.audit(&caller, "query", sql).refused(error))
+    }
+
+    pub async fn copy_in(
+        &mut self,
+        table: &Table,
+        next: Next,
+        rows: BoxStream<'static, Result<RecordBatch>>,
+    ) -> Result<Reply> {
+        let request = LoadRequest {
+            table: table.name.clone(),
+            table_id: Some(table.id),
+            schema: table.schema.clone(),
+            planned: Some(table.schema.clone()),
+            ..LoadRequest::default()
+        };
+        let caller = self.caller(next)?;
+        (self.transaction.has_queried, self.changer) = (true, Some(caller.clone()));
+        let loaded = self.gateway.load(request, Rows::Sent(rows), &caller).await?;
+        self.transaction.note_change();
+        Ok(Reply::tag(&format!("COPY {}", loaded.rows)))
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
-        let mut relations = self.gateway.relations(caller).await?;
-        for relation in &mut relations {
+        let mut listing = self.gateway.listing(caller).await?;
+        for relation in &mut listing.relations {
             relation.schema = self.for_client(&RecordBatch::new_empty(relation.schema.clone()))?.schema();
         }
-        pg_catalog::answer(sql, relations, self.shown(caller), &self.gateway.coordinator, caller).await
+        pg_catalog::answer(sql, listing, self.shown(caller), &self.gateway.coordinator, caller).await
     }
 
     /// Notes the settings as they are, for a rollback.
@@ -422,7 +512,7 @@ impl Session {
         let is_settled = self.transaction.has_queried || self.transaction.is_under_savepoint();
         if self.in_transaction() && is_settled && self.settings.isolation() != level {
             let message = "set a transaction's isolation level before its first query or savepoint";
-            return Err(Error::user("active_transaction", message));
+            return Err(Error::user(Code::ActiveTransaction, message));
         }
         Ok(())
     }
@@ -435,7 +525,7 @@ impl Session {
 
     fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {
         Ok(match setting.strip_prefix("ballpark.") {
-            Some(own) => self.precision()?.show(own),
+            Some(own) => self.precision()?.show(own).or_else(|| self.shown(caller).remove(setting)),
             None => self.shown(caller).remove(setting),
         })
     }
@@ -452,9 +542,9 @@ fn one_column(name: &str, values: impl Array + 'static) -> Result<RecordBatch> {
 /// PostgreSQL's name for a statement that has no rows, such as `DROP TABLE` or `GRANT`.
 fn tag(sql: &str) -> String {
     let verb = text::verb(sql);
-    let words = text::first_words(sql).take(4);
-    let mut kinds = words.filter(|word| ["TABLE", "VIEW", "USER", "ROLE"].contains(&word.as_str()));
-    match kinds.next().filter(|_| ["CREATE", "DROP", "ALTER"].contains(&verb.as_str())) {
+    let words = text::first_words(sql).take(5);
+    let mut kinds = words.filter(|word| ["TABLE", "VIEW", "SCHEMA", "USER", "ROLE"].contains(&word.as_str()));
+    match kinds.next().filter(|_| ["CREATE", "DROP", "ALTER", "RESTORE", "UNDROP"].contains(&verb.as_str())) {
         Some(kind) => format!("{verb} {kind}"),
         None => verb,
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ballpark_catalog::Setting;
 use ballpark_cluster::read_setting;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_timezone::Zone;
 
 use crate::precision::{Precision, SETTINGS, unknown_setting};
@@ -21,8 +21,11 @@ const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const TIME_ZONE: &str = "timezone";
 const TIMEOUT: &str = "statement_timeout";
+const SEARCH_PATH: &str = "search_path";
+const AUTOCOMMIT: &str = "ballpark.autocommit";
 /// Each savepoint keeps a copy of every value.
 const LONGEST_VALUE: usize = 100;
+const LONGEST_PATH: usize = 500;
 
 /// Labels, and the tuning of parts that Ballpark does not have. No transaction holds a lock, so none waits for one, and
 /// an idle one is in nobody's way. Floats always have all their digits, and every commit is durable.
@@ -63,14 +66,13 @@ const HARMLESS: [&str; 33] = [
 ];
 
 /// The values that describe Ballpark, whatever has been set.
-const FIXED: [(&str, &str); 9] = [
+const FIXED: [(&str, &str); 8] = [
     ("client_encoding", "UTF8"),
     ("datestyle", "ISO, YMD"),
     ("extra_float_digits", "3"),
     ("intervalstyle", "postgres"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
-    ("search_path", "public"),
     ("server_version", SERVER_VERSION),
     ("standard_conforming_strings", "on"),
 ];
@@ -207,6 +209,17 @@ impl Settings {
         self.get(READ_ONLY).or(self.get(DEFAULT_READ_ONLY)) == Some("on")
     }
 
+    /// Whether the client has said that it counts on no ROLLBACK, so that any change may run in a transaction.
+    pub fn autocommits(&self) -> bool {
+        self.get(AUTOCOMMIT) == Some("on")
+    }
+
+    /// `None` unless it has been set.
+    pub fn search_path(&self) -> Option<Vec<String>> {
+        let name = |text: &str| ballpark_sql::name_in_sql(text).unwrap_or_else(|| text.trim().into());
+        Some(self.get(SEARCH_PATH)?.split(',').map(name).collect())
+    }
+
     pub fn statement_timeout(&self) -> Result<Option<Duration>> {
         self.get(TIMEOUT).map_or(Ok(None), timeout)
     }
@@ -246,6 +259,11 @@ impl Settings {
             DEFAULT_ISOLATION,
             self.get(DEFAULT_ISOLATION).unwrap_or(Isolation::default().name()).into(),
         );
+        shown.insert(
+            SEARCH_PATH,
+            Vec::from_iter(self.get(SEARCH_PATH).unwrap_or("public").split(',').map(str::trim)).join(", "),
+        );
+        shown.insert(AUTOCOMMIT, on_or_off(self.autocommits()));
         let own = self.statement_timeout().ok().flatten();
         shown.insert(
             TIMEOUT,
@@ -268,7 +286,8 @@ impl Settings {
 enum Rule {
     /// One of Ballpark's own, without its prefix.
     Precision(&'static str),
-    ReadOnly,
+    Switch,
+    SearchPath,
     Isolation,
     Timeout,
     TimeZone,
@@ -285,7 +304,7 @@ impl Rule {
         const ONE_USER: &str = "a connection has the rights of its token; connect with that user's token";
         let fixed = |accepts: fn(&str) -> bool, advice| Self::Fixed { accepts, advice };
         Ok(match name {
-            READ_ONLY | DEFAULT_READ_ONLY => Self::ReadOnly,
+            READ_ONLY | DEFAULT_READ_ONLY | AUTOCOMMIT => Self::Switch,
             ISOLATION | DEFAULT_ISOLATION => Self::Isolation,
             TIMEOUT => Self::Timeout,
             TIME_ZONE => Self::TimeZone,
@@ -294,9 +313,7 @@ impl Rule {
             "intervalstyle" => fixed(|style| style.eq_ignore_ascii_case("postgres"), "leave it as postgres"),
             "role" => fixed(|role| role == "none", ONE_USER),
             "session_authorization" => fixed(|_| false, ONE_USER),
-            "search_path" => {
-                fixed(has_public, "every table is in the schema public, so the path must include it")
-            }
+            SEARCH_PATH => Self::SearchPath,
             "standard_conforming_strings" => fixed(
                 |value| boolean(value) == Some(true),
                 "a backslash is an ordinary character; leave it on",
@@ -309,7 +326,7 @@ impl Rule {
             }
             _ => {
                 let message = format!("Ballpark has no setting {name:.100}; leave it out");
-                return Err(Error::user("unsupported", message));
+                return Err(Error::user(Code::Unsupported, message));
             }
         })
     }
@@ -320,28 +337,29 @@ impl Rule {
             Self::Harmless => Ok(Some(format!("{value:.LONGEST_VALUE$}"))),
             Self::Fixed { accepts, .. } if accepts(value) => Ok(None),
             Self::Fixed { advice, .. } => {
-                Err(Error::user("unsupported", format!("{name} cannot be '{value:.100}': {advice}")))
+                Err(Error::user(Code::Unsupported, format!("{name} cannot be '{value:.100}': {advice}")))
             }
-            _ if value.len() > LONGEST_VALUE => {
-                Err(Error::user("bad_value", format!("that value is too long for {name}")))
+            _ if value.len() > if name == SEARCH_PATH { LONGEST_PATH } else { LONGEST_VALUE } => {
+                Err(Error::user(Code::BadValue, format!("that value is too long for {name}")))
             }
             Self::Precision(own) => Precision::default().with(own, value).map(|_| Some(value.into())),
             Self::Timeout => timeout(value).map(|_| Some(value.into())),
             Self::TimeZone if is_utc(value) => Ok(Some("UTC".into())),
             Self::TimeZone => spelled_zone(value).map(Some).ok_or_else(|| {
                 let advice = "name a zone like 'Europe/Oslo', or write SET TIME ZONE INTERVAL '+05:30' for one east of UTC";
-                Error::user("bad_value", format!("{name} cannot be '{value}': {advice}"))
+                Error::user(Code::BadValue, format!("{name} cannot be '{value}': {advice}"))
             }),
             Self::Isolation => match Isolation::named(value) {
                 Some(level) => Ok(Some(level.name().into())),
                 None => Err(Error::user(
-                    "bad_value",
+                    Code::BadValue,
                     format!("{name} is read committed, repeatable read or serializable"),
                 )),
             },
-            Self::ReadOnly => match boolean(value) {
+            Self::SearchPath => Ok(Some(value.into())),
+            Self::Switch => match boolean(value) {
                 Some(is_on) => Ok(Some(on_or_off(is_on))),
-                None => Err(Error::user("bad_value", format!("{name} is on or off"))),
+                None => Err(Error::user(Code::BadValue, format!("{name} is on or off"))),
             },
         }
     }
@@ -446,13 +464,6 @@ fn is_iso(style: &str) -> bool {
         .all(|part| ["iso", "ymd", "mdy", "dmy", "us", "european"].contains(&part.trim()))
 }
 
-/// PostgreSQL too passes over the schemas of a path that do not exist.
-fn has_public(path: &str) -> bool {
-    path.split(',')
-        .map(str::trim)
-        .any(|schema| schema.eq_ignore_ascii_case("public") || schema == "\"public\"")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -478,6 +489,6 @@ mod tests {
         let settings = at_startup(&parameters).unwrap();
         assert!(settings.is_read_only());
         assert_eq!(settings.statement_timeout(), Ok(Some(Duration::from_secs(2))));
-        assert_eq!(settings.precision(Precision::default()).unwrap().until, Some(0.01));
+        assert_eq!(settings.precision(Precision::default()).unwrap().until, Some(0.01.into()));
     }
 }

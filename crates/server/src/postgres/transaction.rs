@@ -2,14 +2,17 @@
 //!
 //! Drivers begin transactions unasked. And to PostgreSQL the statements of one message, or all those before a Sync, are
 //! a transaction too, here called a *batch*: if one fails, its client believes that none has happened. So a change runs only if
-//! it can wait in the transaction's draft, or if it ends its batch, so that nothing can fail after it.
+//! it can wait in the transaction's draft, or if it ends its batch, so that nothing can fail after it. Under `ballpark.autocommit`
+//! its client counts on no ROLLBACK, and each change commits by itself.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use ballpark_cluster::{Draft, Effect, InTransaction, SnapshotId};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 
 use super::settings::{Isolation, Settings};
 
@@ -39,6 +42,9 @@ pub struct Transaction {
     /// The settings as they were, if it has changed any.
     pub settings: Option<Settings>,
     pub draft: Draft,
+    /// Whether the change in hand has been let in to commit by itself, under `ballpark.autocommit`.
+    is_autocommitting: Arc<AtomicBool>,
+    has_autocommitted: bool,
 }
 
 /// What a client has sent after a statement.
@@ -54,7 +60,10 @@ pub enum Next {
 impl Transaction {
     pub fn set_savepoint(&mut self, name: &str, settings: Settings) -> Result<()> {
         if !self.is_begun {
-            return Err(Error::user("no_transaction", "a savepoint needs a transaction; send BEGIN first"));
+            return Err(Error::user(
+                Code::NoTransaction,
+                "a savepoint needs a transaction; send BEGIN first",
+            ));
         }
         self.stage += 1;
         self.savepoints.truncate(MOST_SAVEPOINTS - 1);
@@ -70,7 +79,7 @@ impl Transaction {
         released.map(|(_, settings, stage)| (settings, stage)).ok_or_else(|| {
             let message =
                 format!("there is no savepoint \"{name}\" among this transaction's last {MOST_SAVEPOINTS}");
-            Error::user("unknown_savepoint", message)
+            Error::user(Code::UnknownSavepoint, message)
         })
     }
 
@@ -90,12 +99,18 @@ impl Transaction {
     pub fn place(&self, settings: &Settings, next: Next) -> InTransaction {
         let Self { is_begun, stage, .. } = *self;
         let may_change = self.require_changeable(settings, next);
+        let (autocommits, is_autocommitting) = (settings.autocommits(), self.is_autocommitting.clone());
+        is_autocommitting.store(false, Relaxed);
         let permit = move |effect| {
             may_change.clone()?;
             let message = match effect {
                 Effect::None => return Ok(()),
+                _ if autocommits => {
+                    is_autocommitting.store(true, Relaxed);
+                    return Ok(());
+                }
                 Effect::NewRows if is_begun => {
-                    "an INSERT cannot follow BEGIN; run it outside a transaction, in autocommit"
+                    "an INSERT or a COPY cannot follow BEGIN; run it outside a transaction, in autocommit"
                 }
                 Effect::Lasting if is_begun => {
                     "this would take effect at once, and ROLLBACK could not undo that; run it outside a transaction, in autocommit"
@@ -108,13 +123,24 @@ impl Transaction {
                 }
                 _ => return Ok(()),
             };
-            Err(Error::user("unsupported", message))
+            let advice = "For a tool that cannot, SET ballpark.autocommit = on; for dbt, export PGOPTIONS='-c ballpark.autocommit=on'";
+            Err(Error::user(Code::Unsupported, format!("{message}. {advice}")))
         };
         InTransaction {
             draft: self.draft.clone(),
-            is_last: next == Next::EndOfBatch && !is_begun,
+            is_last: autocommits || next == Next::EndOfBatch && !is_begun,
             permit: Arc::new(permit),
         }
+    }
+
+    /// When a change has succeeded.
+    pub fn note_change(&mut self) {
+        self.has_autocommitted |= self.is_autocommitting.load(Relaxed) && self.draft.is_empty();
+    }
+
+    /// Whether it has made a change that a rollback leaves in place.
+    pub fn has_lasting_change(&self) -> bool {
+        self.has_autocommitted || self.draft.has_committed()
     }
 
     /// A change reads the newest snapshot, and is missing from the one that its transaction reads. That breaks no promise of
@@ -122,7 +148,7 @@ impl Transaction {
     pub fn require_changeable(&self, settings: &Settings, next: Next) -> Result<()> {
         let is_alone = next != Next::More && !self.is_begun && !self.has_queried;
         match settings.isolation() {
-            _ if settings.is_read_only() => Err(Error::user("read_only", "this transaction is READ ONLY")),
+            _ if settings.is_read_only() => Err(Error::user(Code::ReadOnly, "this transaction is READ ONLY")),
             Isolation::ReadCommitted if self.snapshot.is_none() => Ok(()),
             Isolation::RepeatableRead if is_alone => Ok(()),
             _ => Err(only_reads()),
@@ -133,5 +159,5 @@ impl Transaction {
 pub fn only_reads() -> Error {
     let message =
         "a REPEATABLE READ or SERIALIZABLE transaction can only read; make its changes in READ COMMITTED";
-    Error::user("unsupported", message)
+    Error::user(Code::Unsupported, message)
 }

@@ -10,7 +10,7 @@ use arrow::datatypes::{
 };
 use arrow::temporal_conversions::{date32_to_datetime, time64us_to_time, timestamp_us_to_datetime};
 use arrow::util::display::FormatOptions;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::TimeKind;
 use ballpark_sql::dialect::DAY;
 use ballpark_storage::LogicalType;
@@ -20,7 +20,6 @@ use chrono::Datelike;
 use pgwire::api::Type;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
-use super::wire::ZERO_BYTE;
 use crate::{cells, text};
 
 /// PostgreSQL counts time from the year 2000.
@@ -137,7 +136,7 @@ pub fn require_no_zero_bytes(batch: &RecordBatch, formats: &[i16]) -> Result<()>
             let message = format!(
                 "{name} has a text with a zero byte, at which most clients would cut it off; {advice}"
             );
-            return Err(Error::user(ZERO_BYTE, message));
+            return Err(Error::user(Code::ZeroByte, message));
         }
     }
     Ok(())
@@ -321,7 +320,7 @@ fn binary(array: &ArrayRef, kind: Type) -> Result<Encode<'_>> {
 /// A parameter as a SQL expression that holds nothing but its value.
 pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String> {
     let kind = Type::from_oid(oid).unwrap_or(Type::TEXT);
-    let unreadable = || Error::user("bad_value", format!("a parameter cannot be read as {kind}"));
+    let unreadable = || Error::user(Code::BadValue, format!("a parameter cannot be read as {kind}"));
     let read = |bytes: &[u8]| {
         if is_binary { read_binary(bytes, &kind) } else { String::from_utf8(bytes.into()).ok() }
     };
@@ -348,7 +347,7 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
     Ok(text::literal(value, sql_type))
 }
 
-fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
+pub fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
     Some(match *kind {
         Type::BOOL => (bytes.try_get_u8().ok()? != 0).to_string(),
         Type::INT2 => bytes.try_get_i16().ok()?.to_string(),

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use ballpark_cluster::Interrupt;
-use ballpark_error::{Error, Kind};
-use bytes::BytesMut;
+use ballpark_error::{Code, Error, Kind};
+use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, SinkExt, StreamExt};
 use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, protocol_negotiation};
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
@@ -24,10 +25,11 @@ use super::Postgres;
 use super::settings::{SERVER_VERSION, Settings};
 use super::transaction::Next;
 use crate::door::{Held, Visitor};
-use crate::earshot::HEARTBEAT;
 use crate::gateway::{MAX_SQL_BYTES, MAX_TOKEN_BYTES};
+use crate::liveness::HEARTBEAT;
 
 const READ_AHEAD: usize = 32;
+const COPY_STALL: Duration = Duration::from_secs(120);
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const MAX_PASSWORD_BYTES: usize = MAX_TOKEN_BYTES + 1024;
 
@@ -72,7 +74,7 @@ pub async fn greet(
     };
     if must_be_secure && !client.is_secure() {
         let refusal =
-            Error::user("unauthenticated", "this server needs TLS: set sslmode=require or stricter");
+            Error::user(Code::Unauthenticated, "this server needs TLS: set sslmode=require or stricter");
         return client.send(error("FATAL", &refusal)).await.map(|()| None);
     }
 
@@ -117,6 +119,33 @@ impl Wire {
             None => {
                 self.framed.codec_mut().forget_answered();
                 self.read().await
+            }
+        }
+    }
+
+    /// The next bytes of a COPY .. FROM STDIN, or `None` once the client says that there are no more. A client that falls
+    /// silent would hold one of the coordinator's few places for loads.
+    pub async fn copy_data(&mut self) -> Result<Option<Bytes>, Error> {
+        loop {
+            let stalled = |_| {
+                Error::user(
+                    Code::Timeout,
+                    format!("the COPY had no data for {COPY_STALL:?}, so nothing was loaded"),
+                )
+            };
+            match tokio::time::timeout(COPY_STALL, self.receive()).await.map_err(stalled)? {
+                Some(In::CopyData(message)) => return Ok(Some(message.data)),
+                Some(In::CopyDone(_)) => return Ok(None),
+                Some(In::Flush(_) | In::Sync(_)) => {}
+                Some(In::CopyFail(failure)) => {
+                    return Err(Error::user(
+                        Code::CopyFailed,
+                        format!("the client gave up the COPY: {:.200}", failure.message),
+                    ));
+                }
+                _ => {
+                    return Err(Error::user(Code::BadCopy, "the COPY was broken off, so nothing was loaded"));
+                }
             }
         }
     }
@@ -256,9 +285,10 @@ fn without_text(mut message: In) -> In {
 
 pub fn require_utf8(sql: &str) -> Result<(), Error> {
     match sql {
-        NOT_UTF8 => {
-            Err(Error::user(BAD_ENCODING, "this SQL is not UTF-8, which is the only encoding; convert it"))
-        }
+        NOT_UTF8 => Err(Error::user(
+            Code::BadEncoding,
+            "this SQL is not UTF-8, which is the only encoding; convert it",
+        )),
         _ => Ok(()),
     }
 }
@@ -278,39 +308,40 @@ impl Encoder<Out> for Bounded {
     }
 }
 
-/// The code of the error for a prepared statement whose columns are no longer those that its client was told of.
-pub const STALE_STATEMENT: &str = "stale_statement";
-
-pub const ZERO_BYTE: &str = "zero_byte";
-const BAD_ENCODING: &str = "bad_encoding";
-
 pub fn error(severity: &str, error: &Error) -> Out {
-    let sql_state = match (error.kind, error.code.as_str()) {
-        (_, "unauthenticated") => "28P01",
-        (_, "forbidden") => "42501",
-        (_, "cancelled" | "timeout") => "57014",
-        (_, "too_many_queries") => "53400",
+    let sql_state = match (error.kind, error.code) {
+        (_, Code::Unauthenticated) => "28P01",
+        (_, Code::Forbidden) => "42501",
+        (_, Code::Cancelled | Code::Timeout | Code::CopyFailed) => "57014",
+        (_, Code::TooManyQueries) => "53400",
         // The one code on which libpq and JDBC go on to the next host.
-        (_, "stopping") => "57P03",
-        (_, "bad_sql") => "42601",
-        (_, "unknown_table") => "42P01",
-        (_, "unknown_column") => "42703",
-        (_, "unknown_statement") => "26000",
-        (_, "duplicate_cursor") => "42P03",
-        (_, "duplicate_statement") => "42P05",
-        (_, "read_only") => "25006",
-        (_, "no_transaction") => "25P01",
-        (_, "failed_transaction") => "25P02",
-        (_, "unknown_savepoint") => "3B001",
-        (_, "active_transaction") => "25001",
-        (_, "snapshot_gone" | "overtaken") => "40001",
-        (_, "table_exists") => "42P07",
-        (_, "overflow") => "22003",
-        (_, "division_by_zero") => "22012",
-        (_, "unsupported" | STALE_STATEMENT) => "0A000",
-        (_, "too_large") => "54000",
-        (_, "not_rolled_back" | "outcome_unknown" | "catalog_full") => "40003",
-        (_, ZERO_BYTE | BAD_ENCODING) => "22021",
+        (_, Code::Stopping) => "57P03",
+        (_, Code::BadSql) => "42601",
+        (_, Code::UnknownTable) => "42P01",
+        (_, Code::UnknownSchema) => "3F000",
+        (_, Code::SchemaExists) => "42P06",
+        (_, Code::OverQuota) => "53400",
+        (_, Code::UnknownColumn) => "42703",
+        (_, Code::UnknownStatement) => "26000",
+        (_, Code::DuplicateCursor) => "42P03",
+        (_, Code::DuplicateStatement) => "42P05",
+        (_, Code::ReadOnly) => "25006",
+        (_, Code::NoTransaction) => "25P01",
+        (_, Code::FailedTransaction) => "25P02",
+        (_, Code::UnknownSavepoint) => "3B001",
+        (_, Code::ActiveTransaction) => "25001",
+        (_, Code::SnapshotGone | Code::Overtaken) => "40001",
+        (_, Code::TableExists) => "42P07",
+        (_, Code::DuplicateKey) => "23505",
+        (_, Code::NullKey) => "23502",
+        (_, Code::MatchedTwice) => "21000",
+        (_, Code::BadCopy) => "22P04",
+        (_, Code::Overflow) => "22003",
+        (_, Code::DivisionByZero) => "22012",
+        (_, Code::Unsupported | Code::StaleStatement) => "0A000",
+        (_, Code::TooLarge) => "54000",
+        (_, Code::NotRolledBack | Code::OutcomeUnknown | Code::CatalogFull) => "40003",
+        (_, Code::ZeroByte | Code::BadEncoding) => "22021",
         (Kind::User, _) => "22000",
         (Kind::Transient, _) => "53000",
         (Kind::Bug, _) => "XX000",
@@ -319,7 +350,7 @@ pub fn error(severity: &str, error: &Error) -> Out {
     let message = error.message.replace('\0', "\\0");
     let mut fields = ErrorInfo::new(severity.into(), sql_state.into(), message);
     // By this name of a function in PostgreSQL, drivers know to prepare the statement again.
-    fields.routine = (error.code == STALE_STATEMENT).then(|| "RevalidateCachedQuery".into());
+    fields.routine = (error.code == Code::StaleStatement).then(|| "RevalidateCachedQuery".into());
     Out::ErrorResponse(fields.into())
 }
 

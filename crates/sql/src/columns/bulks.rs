@@ -34,7 +34,7 @@ impl Bulks {
         let Some(bulk) = segment.columns.of(column).bulk else { return Self::default() };
         let uniform =
             BuildHasherDefault::<DefaultHasher>::new().hash_one(segment.id) as f64 / u64::MAX as f64;
-        let rows = segment.rows as f64;
+        let rows = segment.stored_rows as f64;
         Self {
             hulls: Some((bulk.ordinary, bulk.all)),
             sample: vec![Sampled { priority: rows / uniform, rows, bulk }],

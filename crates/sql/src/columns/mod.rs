@@ -64,6 +64,24 @@ impl Columns {
         self.facts_mut(input).optional = optional;
     }
 
+    /// Makes some of a partner's columns those of the input that it widens, whose `keys` lead to it. The partner is left
+    /// with no columns and no filters.
+    pub fn move_columns(&mut self, (partner, columns): (usize, &[usize]), widened: usize, keys: &[usize]) {
+        let facts = self.facts_mut(partner);
+        let mut emptied = Facts::new(&facts.alias, facts.table.clone(), Vec::new());
+        emptied.name.clone_from(&facts.name);
+        let (facts, first) = (std::mem::replace(facts, emptied), self.facts(widened).columns.len());
+        self.columns.retain(|_, known| {
+            if known.made_from >> partner & 1 == 1 {
+                known.made_from = known.made_from & !(1 << partner) | 1 << widened;
+            }
+            let Some((_, stored)) = known.stored.filter(|&(input, _)| input == partner) else { return true };
+            known.stored = columns.iter().position(|&at| at == stored).map(|at| (widened, first + at));
+            known.stored.is_some()
+        });
+        self.facts_mut(widened).widen(facts, columns, keys);
+    }
+
     fn add_columns(
         &mut self,
         input: usize,
@@ -121,6 +139,15 @@ impl Columns {
 
     pub fn facts_mut(&mut self, input: usize) -> &mut Facts {
         self.inputs.get_mut(&input).expect("an input of this query")
+    }
+
+    /// The same, as if the segments that have a deleted row had no values. `None` if there are no such segments.
+    pub fn of_intact_segments(&self) -> Option<Self> {
+        self.inputs.values().any(Facts::has_masks).then(|| {
+            let mut intact = self.clone();
+            intact.inputs.values_mut().for_each(Facts::keep_to_intact);
+            intact
+        })
     }
 
     pub fn into_segments(self) -> Vec<Selection> {
@@ -281,7 +308,7 @@ pub fn scale_of(data_type: &DataType) -> Option<u32> {
     }
 }
 
-fn is_lossless(from: &DataType, to: &DataType) -> bool {
+pub fn is_lossless(from: &DataType, to: &DataType) -> bool {
     match (digits(from), digits(to)) {
         _ if from == to => true,
         // Not every number of 10 digits is an INTEGER.

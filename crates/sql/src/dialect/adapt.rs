@@ -83,6 +83,9 @@ fn adapt_step(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if let LogicalPlan::Join(join) = &mut node {
         join.on.iter_mut().try_for_each(|(left, right)| adapter.coerce(vec![left, right]))?;
     }
+    if let Some(grouped) = adapter.grouped_by_lengths(&node)? {
+        return Ok(Transformed::yes(grouped));
+    }
     adapter.compare_lengths_in(&mut node)?;
     if let LogicalPlan::Join(join) = &mut node {
         join.on.iter_mut().for_each(|(left, right)| adapter.unify(vec![left, right]));

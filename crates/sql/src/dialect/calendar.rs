@@ -16,7 +16,7 @@ use arrow::datatypes::{
     IntervalMonthDayNanoType, TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::vectorized;
 use chrono::{Datelike, NaiveDate};
 
@@ -78,7 +78,7 @@ impl Period {
         let times = times.as_primitive::<TimestampMicrosecondType>();
         // Each length is written out, so that the division is by a constant.
         let floor = |time: i64, length: i64| time.wrapping_sub(time.rem_euclid(length));
-        let outside = || Error::user("bad_value", "a timestamp lies outside the calendar");
+        let outside = || Error::user(Code::BadValue, "a timestamp lies outside the calendar");
         let starts: TimestampMicrosecondArray = match self {
             Self::Minute => times.unary(|time| floor(time, 60 * SECOND)),
             Self::Hour => times.unary(|time| floor(time, 3_600 * SECOND)),
@@ -141,7 +141,7 @@ pub fn read(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let mut unread = texts.as_string_view().iter().enumerate().filter(|(at, _)| times.is_null(*at));
     match unread.find_map(|(_, text)| text.filter(|text| may_be_time(text))) {
         Some(text) => Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             format!(
                 "'{text:.40}' may be a time, but its spelling is not supported; write 2024-02-29 or 2024-02-29 13:05:00"
             ),
@@ -207,7 +207,7 @@ pub fn in_days(spans: &ArrayRef) -> Result<ArrayRef> {
     if spans.as_primitive_opt().is_some_and(|spans| *spans != split) {
         let message = "intervals with months, or with over 24 hours, cannot be ranked here; write them in days, \
                        or take EXTRACT(epoch FROM ..) of them";
-        return Err(Error::user("unsupported", message));
+        return Err(Error::user(Code::Unsupported, message));
     }
     Ok(Arc::new(split))
 }

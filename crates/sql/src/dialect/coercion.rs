@@ -17,7 +17,7 @@
 use std::str::FromStr;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use bigdecimal::{BigDecimal, ToPrimitive};
 use chrono::NaiveDateTime;
 use datafusion::common::{Result, ScalarValue, plan_err};
@@ -213,7 +213,7 @@ fn exact_number(text: &str, neighbour: &DataType) -> Result<ScalarValue> {
     let Some(number) = decimal(text) else {
         let advice = "mend it, or cast it to DOUBLE";
         let message = format!("'{text:.40}' is beside a number, but is not one of up to 38 digits; {advice}");
-        return Err(Error::user("bad_value", message).into());
+        return Err(Error::user(Code::BadValue, message).into());
     };
     let places = |of: &DataType| digits(of).map_or(0, |(_, places)| places);
     let narrowed =

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Float32Type, Float64Type};
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ExprSchema, Result, ScalarValue, internal_err};
 use datafusion::functions_aggregate::min_max::{max, max_udaf, min_udaf};
@@ -209,7 +209,7 @@ pub(super) fn singles(doubles: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
     let single = |double: f64| Some(double as f32).filter(|it| it.is_finite() || !double.is_finite());
     let singles = doubles.as_primitive::<Float64Type>().unary_opt::<_, Float32Type>(single);
     if !or_null && singles.null_count() > doubles.null_count() {
-        return Err(Error::user("overflow", "a value is too large for a FLOAT; use DOUBLE").into());
+        return Err(Error::user(Code::Overflow, "a value is too large for a FLOAT; use DOUBLE").into());
     }
     Ok(Arc::new(singles))
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Date32Type, TimestampMicrosecondType};
 use arrow::error::ArrowError;
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -151,7 +151,7 @@ pub(super) fn finite(times: ArrayRef) -> Result<ArrayRef> {
         let message = format!(
             "an infinite date can only be selected, compared and grouped, like one beyond the year 262,000; {advice}"
         );
-        return Err(Error::user("unsupported", message).into());
+        return Err(Error::user(Code::Unsupported, message).into());
     }
     Ok(times)
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::common::DFSchema;
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
@@ -96,7 +96,7 @@ impl ScalarUDFImpl for Json {
 }
 
 fn steps(path: &str, is_index: bool) -> Result<Vec<Step<'_>>> {
-    let bad = || Error::user("bad_value", format!("'{path:.40}' is not a path such as $.tags[0]"));
+    let bad = || Error::user(Code::BadValue, format!("'{path:.40}' is not a path such as $.tags[0]"));
     let Some(mut rest) = path.strip_prefix('$') else {
         return match path {
             _ if is_index => Ok(vec![Step::Index(path.parse().map_err(|_| bad())?)]),
@@ -175,6 +175,14 @@ fn minified(json: &str) -> Result<String> {
     respelled(json, number)
 }
 
+/// For a value that is to be stored in a JSON column.
+pub fn require_json(text: &str) -> Result<()> {
+    parsed::<&RawValue>(text).map(drop).map_err(|error| Error {
+        message: format!("{}; mend it, or use VARCHAR in place of JSON", error.message),
+        ..error
+    })
+}
+
 /// Valid JSON as a load stores it. Unlike [`minified`], it keeps every digit.
 pub fn compact_json(json: &str) -> Cow<'_, str> {
     let is_compact = !json.bytes().any(|byte| byte.is_ascii_whitespace() || byte == b'\\');
@@ -230,5 +238,5 @@ fn parsed<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T> {
 }
 
 fn not_json(text: &str, error: serde_json::Error) -> Error {
-    Error::user("bad_value", format!("'{text:.40}' is not JSON: {error}"))
+    Error::user(Code::BadValue, format!("'{text:.40}' is not JSON: {error}"))
 }

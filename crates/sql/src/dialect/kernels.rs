@@ -1,5 +1,6 @@
 //! The few functions that DataFusion lacks for DuckDB's arithmetic, or has but too slow.
 
+use std::cell::RefCell;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, Datum, Float64Array, Int64Array, Scalar};
@@ -9,10 +10,12 @@ use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, Interva
 use arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ExprSchema, Result, internal_err, plan_err};
+use datafusion::logical_expr::type_coercion::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility,
 };
+use hashbrown::HashMap;
 
 use super::{Period, TIMESTAMP, calendar, floats, infinity, text};
 use crate::EXACT_SUM;
@@ -147,14 +150,34 @@ impl Kernel {
 
 /// NULL for a mistake of typing, and once the plan is no longer wanted, so that whatever asks in a loop soon ends.
 pub fn type_of(expr: &Expr, schema: &dyn ExprSchema) -> DataType {
+    ballpark_memory::carry_on().ok().and_then(|()| sound_type_of(expr, schema)).unwrap_or(DataType::Null)
+}
+
+fn sound_type_of(expr: &Expr, schema: &dyn ExprSchema) -> Option<DataType> {
     match (expr, Kernel::called_by(expr)) {
-        _ if ballpark_memory::carry_on().is_err() => DataType::Null,
         // DataFusion would spell out the name of every operand, at every level.
         (_, Some((Kernel::Add | Kernel::Subtract | Kernel::Multiply | Kernel::Short, [first, ..]))) => {
-            type_of(first, schema)
+            sound_type_of(first, schema)
         }
-        _ => expr.get_type(schema).unwrap_or(DataType::Null),
+        (Expr::BinaryExpr(it), _) if it.op.is_numerical_operators() => {
+            type_of_arithmetic(sound_type_of(&it.left, schema)?, it.op, sound_type_of(&it.right, schema)?)
+        }
+        _ => expr.get_type(schema).ok(),
     }
+}
+
+/// DataFusion finds it by running Arrow's kernel on empty arrays, and a plan asks about the same few types thousands of times.
+fn type_of_arithmetic(left: DataType, op: Operator, right: DataType) -> Option<DataType> {
+    const MOST_KNOWN: usize = 1024;
+    type Known = HashMap<(DataType, Operator, DataType), Option<DataType>>;
+    thread_local!(static KNOWN: RefCell<Known> = RefCell::default());
+    KNOWN.with_borrow_mut(|known| {
+        if known.len() == MOST_KNOWN {
+            known.clear();
+        }
+        let find = |(left, op, right): &_| BinaryTypeCoercer::new(left, op, right).get_result_type().ok();
+        known.entry((left, op, right)).or_insert_with_key(find).clone()
+    })
 }
 
 /// Sees `a + b` alike whether it is an operator or a checked kernel.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ballpark_storage::LogicalType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, not_impl_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Projection, SortExpr, lit};
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, Projection, SortExpr, TryCast, lit};
 
 use super::casts::convert;
 use super::coercion::{operand_groups, take_fields};
@@ -47,7 +47,12 @@ pub fn settle(expr: &mut Expr, types: &[Option<LogicalType>], schema: &DFSchema)
     }
     // The fields of a tuple keep their labels, for the expression that compares it.
     if !matches!(expr, Expr::ScalarFunction(call) if call.name() == "struct") {
-        map_typed_operands(expr, types, |operand, _| match operand {
+        let wants_text = writes_as_text(expr);
+        map_typed_operands(expr, types, |operand, of| match operand {
+            // A stored time has 3, 6 or 9 places, and one that is written out ends in no zeros.
+            Expr::ScalarFunction(mut labelled) if wants_text && of == LogicalType::Time => {
+                Spelling::OfTime.of(labelled.args.swap_remove(0))
+            }
             Expr::ScalarFunction(mut labelled) => labelled.args.swap_remove(0),
             other => other,
         })?;
@@ -148,6 +153,17 @@ fn respell(value: &mut Expr, own: Option<LogicalType>, to: LogicalType, schema: 
         _ => {}
     }
     Ok(())
+}
+
+fn writes_as_text(expr: &Expr) -> bool {
+    match expr {
+        Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => {
+            field.data_type().is_string()
+        }
+        Expr::BinaryExpr(it) => it.op == Operator::StringConcat,
+        Expr::ScalarFunction(call) => matches!(call.name(), "concat" | "concat_ws"),
+        _ => false,
+    }
 }
 
 fn takes_a_list_for_text(expr: &Expr) -> bool {

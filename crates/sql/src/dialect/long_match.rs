@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, LargeStringArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use ballpark_memory::carry_on;
 use datafusion::common::Result;
 use datafusion::logical_expr::ScalarFunctionArgs;
@@ -78,8 +78,12 @@ fn call(function: &str, arguments: &[&str]) -> Option<Result<ArrayRef>> {
             let place = |slots: Slots| Some(text[..start + span(&slots, group)?.0].chars().count() + 1);
             found.map(|slots| integer(slots.and_then(place).unwrap_or(0)))
         }
-        "regexp_match" if text.len().saturating_mul(states(pattern)) > UNBROKEN_PAIRS => {
-            Err(Error::user("too_large", "this text is too long for regexp_match; use regexp_replace").into())
+        "regexp_match" | "regexp_extract" if text.len().saturating_mul(states(pattern)) > UNBROKEN_PAIRS => {
+            Err(Error::user(
+                Code::TooLarge,
+                format!("this text is too long for {function}; use regexp_replace"),
+            )
+            .into())
         }
         _ => return None,
     })

@@ -8,7 +8,7 @@ use arrow::compute::cast;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Float64Type, TimestampMicrosecondType};
 use arrow::util::display::array_value_to_string;
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::common::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
@@ -18,9 +18,6 @@ use super::adapt::Adapter;
 use super::coercion::decimal;
 use super::{BARE_DECIMAL, BARE_PLACES, DAY, TIMESTAMP, digits};
 
-/// No amount has more places than this. A number that does was printed from a double.
-pub const AMOUNT_PLACES: usize = 6;
-
 /// A function that returns its argument, unless a cast to this type would change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lossless {
@@ -28,7 +25,7 @@ pub enum Lossless {
     Boolean,
     /// A DECIMAL that was declared with no precision, which in PostgreSQL rounds nothing.
     BareDecimal,
-    /// A FLOAT column, which may round a long fraction and nothing else.
+    /// A FLOAT column, which may round a fraction and nothing else.
     Float,
     /// A DOUBLE column, which must keep a whole number.
     Double,
@@ -73,10 +70,10 @@ impl Lossless {
                 .iter()
                 .position(|it| it.is_some_and(is_within_a_day))
         } else if self.target().is_floating() {
-            // Only the others need to be judged by their digits. Under 16, a FLOAT has six places.
+            // Only the others need to be judged by their digits.
+            let whole_in_float = f64::from(f32::MIN_POSITIVE)..f64::from(1 << f32::MANTISSA_DIGITS);
             let is_safe = |size: f64| match self {
-                Self::Float if size < 16.0 => size == 0.0 || size >= f32::MIN_POSITIVE.into(),
-                Self::Float => size < f64::from(1 << f32::MANTISSA_DIGITS) && f64::from(size as f32) == size,
+                Self::Float => size == 0.0 || whole_in_float.contains(&size),
                 _ => of.is_floating() || size < (1u64 << f64::MANTISSA_DIGITS) as f64,
             };
             let numbers = cast(values, &DataType::Float64)?;
@@ -98,17 +95,23 @@ impl Lossless {
                     .starts_with(|it: char| it.is_ascii_digit())
             }),
             Self::Boolean => false,
-            Self::Float => {
-                text.trim().parse().is_ok_and(|it: f32| it.is_finite() && outgrows_float(text.trim(), it))
-            }
-            Self::Double => {
-                text.trim().parse().is_ok_and(|it: f64| changes_whole(text.trim(), it) == Some(true))
-            }
+            Self::Float => text.trim().parse().is_ok_and(|it: f32| {
+                overflows(text, it.into()) || it.is_finite() && outgrows_float(text.trim(), it)
+            }),
+            Self::Double => text
+                .trim()
+                .parse()
+                .is_ok_and(|it: f64| overflows(text, it) || changes_whole(text.trim(), it) == Some(true)),
             Self::BareDecimal => decimal(text)
                 .and_then(|number| digits(&number.data_type()))
                 .is_none_or(|(_, places)| places > BARE_PLACES as i32),
         }
     }
+}
+
+/// The cast of a text makes an infinity of a number that is too large.
+fn overflows(number: &str, nearest: f64) -> bool {
+    nearest.is_infinite() && number.contains(|it: char| it.is_ascii_digit())
 }
 
 /// `None` unless it is a whole number.
@@ -119,7 +122,7 @@ fn changes_whole(number: &str, nearest: impl Copy + Into<f64> + ToString) -> Opt
     Some(number.parse::<i128>().ok()? != nearest.into() as i128 && number != nearest.to_string())
 }
 
-/// Whoever chose a FLOAT expects a long fraction to be rounded, but not an amount or a whole part to change, nor a number to vanish.
+/// Whoever chose a FLOAT expects a fraction to be rounded, but not a whole part to change, nor a number to vanish.
 pub fn outgrows_float(number: &str, nearest: f32) -> bool {
     if let Some(is_changed) = changes_whole(number, nearest) {
         return is_changed;
@@ -133,21 +136,7 @@ pub fn outgrows_float(number: &str, nearest: f32) -> bool {
             format!("{nearest:.*e}", digits.clamp(1, f64::DIGITS as usize + 2) - 1).parse() == Ok(written)
         })
     };
-    (written - f64::from(nearest)).abs() > 0.5 && !is_printed()
-        || nearest == 0.0 && written != 0.0
-        || loses_places(number, nearest)
-}
-
-/// Whether an amount would not read back as it is written, as 1234567.89 would not. A number with more places was a float all along.
-fn loses_places(number: &str, nearest: f32) -> bool {
-    if number.len() <= f32::DIGITS as usize + 1 || number.contains(['e', 'E']) {
-        return false;
-    }
-    let places = number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len());
-    let is_it = |text: String| text.parse::<f64>() == number.parse();
-    (1..=AMOUNT_PLACES).contains(&places)
-        && !is_it(nearest.to_string())
-        && !is_it(format!("{nearest:.places$}"))
+    (written - f64::from(nearest)).abs() > 0.5 && !is_printed() || nearest == 0.0 && written != 0.0
 }
 
 impl Adapter {
@@ -205,6 +194,6 @@ impl ScalarUDFImpl for Lossless {
                  declare the column with more, as in DECIMAL(38, 9), or write ROUND(.., 3)"
             }
         };
-        Err(Error::user("bad_value", format!("{:.40} {why}", array_value_to_string(&values, row)?)).into())
+        Err(Error::user(Code::BadValue, format!("{:.40} {why}", array_value_to_string(&values, row)?)).into())
     }
 }

@@ -15,12 +15,14 @@
 //! done here, as SQL is first planned, so that every schema is right from the start. The rest is in `adapt`.
 
 mod adapt;
+mod buckets;
 mod calendar;
 mod casts;
 mod coalesce;
 mod coercion;
 pub mod collect;
 mod covariance;
+mod digests;
 mod floats;
 mod frames;
 mod hyperbolic;
@@ -36,8 +38,9 @@ mod numbers;
 mod operands;
 mod patterns;
 mod picks;
-mod quantile;
+pub mod quantile;
 mod refusals;
+mod series;
 mod session_zone;
 mod sliding;
 mod spans;
@@ -45,12 +48,14 @@ mod spelling;
 mod stepwise;
 mod sums;
 mod text;
+mod tuples;
 mod variance;
 mod zones;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use ballpark_error::Code;
 use ballpark_storage::LogicalType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::{power, sqrt};
@@ -68,21 +73,24 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub use adapt::adapt;
 pub(crate) use adapt::{MOST_SPELLED_OUT, OF_DOUBLES};
+pub use buckets::TimeBucket;
 pub use calendar::{DAY, Period};
 pub use coalesce::Coalesce;
 pub(crate) use coercion::operand_groups;
 use covariance::Covariance;
+pub use digests::Digest;
 pub use floats::{Extreme, as_keys, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
 pub use hyperbolic::Hyperbolic;
-pub use json::{Json, compact_json};
+pub use json::{Json, compact_json, require_json};
 pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use letters::Mended;
-pub use lossless::{AMOUNT_PLACES, Lossless, outgrows_float};
+pub use lossless::{Lossless, outgrows_float};
 pub(crate) use numbers::{follow_numbers, label_of};
 pub use operands::Operands;
 use picks::Pick;
 pub use quantile::{Quantile, Quantiles};
+pub use series::Series;
 pub use session_zone::write_out_zone;
 use sliding::WindowSum;
 pub use spelling::{Spelling, check_interval, has_zone};
@@ -90,7 +98,8 @@ pub use stepwise::in_steps;
 use sums::LongSum;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
-pub use variance::Variance;
+pub use tuples::order_tuples;
+pub use variance::{Spread, Variance};
 pub use zones::{InZone, TimeInZone};
 
 /// The type of a sum of integers, and of the unscaled integers of decimals.
@@ -111,7 +120,7 @@ pub const CAST_BRANCH: &str = "#cast branch";
 pub fn lost_places() -> ballpark_error::Error {
     let message = "a DECIMAL or NUMERIC with no precision has three places; cast to DOUBLE, or say how many, \
                    and in Ibis use ballpark.ibis.connect";
-    ballpark_error::Error::user("unsupported", message)
+    ballpark_error::Error::user(Code::Unsupported, message)
 }
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
@@ -144,7 +153,9 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Lengthening::all(),
         Mended::all(),
         Hyperbolic::all(),
-        [TimeInZone.into(), nullif::NullIfDouble.into()],
+        [TimeInZone.into(), TimeBucket.into(), nullif::NullIfDouble.into(), tuples::TupleOrder.into()],
+        Digest::ALL.map(ScalarUDF::from),
+        Series::ALL.map(ScalarUDF::from),
         InZone::ALL.map(ScalarUDF::from),
         stepwise::Stepwise::all()
     )

@@ -16,8 +16,8 @@ use datafusion::functions::datetime::expr_fn::now;
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Cast, Expr, LogicalPlan, Operator, Projection, Subquery, TryCast, Union, Values, WindowFrameBound, cast,
-    lit,
+    Cast, Expr, LogicalPlan, Operator, Projection, ScalarUDFImpl, Subquery, TryCast, Union, Values,
+    WindowFrameBound, cast, lit,
 };
 use itertools::{Itertools, izip};
 
@@ -26,7 +26,7 @@ use super::casts::convert;
 use super::coercion::{operand_groups, take_fields};
 use super::refusals::{adds_to_key, text_of, worked_out};
 use super::zones::InZone;
-use super::{Kernel, Period, TIME, TIMESTAMP, TimeInZone, frames, has_zone, label_of};
+use super::{Kernel, Period, Series, TIME, TIMESTAMP, TimeInZone, frames, has_zone, label_of};
 use crate::instants::{self, AN_INSTANT, BOUNDARIES, IN_UTC, Scope, TimeKind, is_timestamp_label};
 use crate::{Barrier, dialect};
 
@@ -280,7 +280,14 @@ impl<'a> Writer<'a> {
                     *expr = InZone::NullIf.of(std::mem::take(&mut call.args), zone)
                 }
                 ("nullif", [value, other], _) => self.to_kind(other, self.kind(value)),
-                ("date_bin", [_, times @ ..], _) => self.meet(times.iter_mut().collect()),
+                // As in DuckDB, the buckets of instants are counted in UTC.
+                ("date_bin" | "time_bucket", [_, times @ ..], _) => self.meet(times.iter_mut().collect()),
+                (name, [first, last, _], zone) if Series::ALL.iter().any(|it| it.name() == name) => {
+                    self.meet(vec![first, last]);
+                    if let Some(zone) = zone.filter(|_| self.is_instant(first) || self.is_instant(last)) {
+                        call.args.push(lit(zone));
+                    }
+                }
                 ("date_trunc", [unit, time], Some(zone)) if self.is_instant(time) => {
                     let start = |of: InZone| of.of(vec![self.as_timestamp(time.clone())], zone);
                     match worked_out(unit).and_then(|it| Period::named(it.try_as_str()??)) {

@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Column, NullEquality, Result, not_impl_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Case, Distinct, Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::{Aggregate, Case, Distinct, Expr, LogicalPlan, Operator, Projection, ident};
 use itertools::Itertools;
 
 use super::adapt::Adapter;
@@ -19,7 +19,7 @@ use crate::Reference;
 use crate::once::has;
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
-const AS_KEYS: &str = "intervals cannot be grouped or matched; take EXTRACT(epoch FROM ..) of them";
+const AS_KEYS: &str = "intervals cannot be grouped or matched here; take EXTRACT(epoch FROM ..) of them";
 
 impl Adapter {
     pub fn is_span(&self, expr: &Expr) -> bool {
@@ -81,6 +81,32 @@ impl Adapter {
         Ok(())
     }
 
+    /// A grouping or a DISTINCT by the lengths of the intervals among its keys, if it has any. Each group shows one of its own.
+    pub fn grouped_by_lengths(&self, step: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        let (rows, mut keys, mut calls) = match step {
+            LogicalPlan::Aggregate(it) if it.group_expr.iter().any(|key| self.is_interval(key)) => {
+                (&it.input, it.group_expr.iter().unique().cloned().collect_vec(), it.aggr_expr.clone())
+            }
+            LogicalPlan::Distinct(Distinct::All(rows)) if has_interval(rows) => {
+                (rows, rows.schema().columns().into_iter().map(Expr::Column).collect(), Vec::new())
+            }
+            _ => return Ok(None),
+        };
+        if keys.iter().any(|key| key.is_volatile() || matches!(key, Expr::GroupingSet(_))) {
+            return Ok(None);
+        }
+        let mut shown = step.schema().columns().into_iter().map(Expr::Column).collect_vec();
+        for (at, key) in keys.iter_mut().enumerate().filter(|(_, key)| self.is_interval(key)) {
+            let (span, first) = (key.clone().unalias(), format!("interval of key {at}"));
+            let (table, name) = shown[at].qualified_name();
+            *key = Kernel::Length.of(vec![span.clone()]).alias(format!("length of key {at}"));
+            calls.push(first_value_udaf().call(vec![span]).alias(&first));
+            shown[at] = ident(first).alias_qualified(table, name);
+        }
+        let groups = LogicalPlan::Aggregate(Aggregate::try_new(rows.clone(), keys, calls)?);
+        Ok(Some(LogicalPlan::Projection(Projection::try_new(shown, groups.into())?)))
+    }
+
     /// Of what a step sorts, groups or matches by.
     pub fn compare_lengths_in(&self, step: &mut LogicalPlan) -> Result<()> {
         let has_interval_key = match step {
@@ -92,7 +118,6 @@ impl Adapter {
                 let keys = &it.schema.fields()[..it.group_expr_len()?];
                 keys.iter().any(|key| matches!(key.data_type(), DataType::Interval(_)))
             }
-            LogicalPlan::Distinct(Distinct::All(input)) => has_interval(input),
             LogicalPlan::Join(join) => {
                 join.on.iter().any(|(a, b)| self.is_interval(a) || self.is_interval(b))
             }

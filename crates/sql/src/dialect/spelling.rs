@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Float64Type};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::LogicalType;
 use ballpark_timezone::{parse_instant_in_sql, split_zone_name};
 use datafusion::error::Result as Planned;
@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::patterns;
+use super::{patterns, require_json};
 
 const NEGATIVE_NAN: &str = "-nan";
 const TRUTH_VALUES: [&str; 10] = ["true", "t", "yes", "y", "1", "false", "f", "no", "n", "0"];
@@ -45,6 +45,8 @@ pub enum Spelling {
     /// A time of day or a UUID, as a column stores it.
     ForTimeOfDay,
     ForUuid,
+    /// A text that is to be stored as JSON, unless it is none.
+    ForJson,
     /// A number in plain digits.
     ForNumber,
     /// An interval, unless Arrow would misread it.
@@ -62,7 +64,7 @@ pub enum Spelling {
 }
 
 impl Spelling {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::OfFraction,
         Self::ForBoolean,
         Self::ForLike,
@@ -72,6 +74,7 @@ impl Spelling {
         Self::ForHugeint,
         Self::ForTimeOfDay,
         Self::ForUuid,
+        Self::ForJson,
         Self::OfFloat,
         Self::OfTime,
         Self::ForTime,
@@ -151,6 +154,7 @@ impl Spelling {
             Self::OfBytes => text.bytes().map(escaped).join("").into(),
             Self::ForTimeOfDay => LogicalType::Time.canonical(text)?.into(),
             Self::ForUuid => LogicalType::Uuid.canonical(text)?.into(),
+            Self::ForJson => require_json(text).map(|()| text)?.into(),
             Self::ForNumber => plain_digits(text),
             Self::ForInterval => {
                 let text = with_units(text).map_or(text.into(), Cow::Owned);
@@ -164,7 +168,7 @@ impl Spelling {
 }
 
 fn unsupported(text: &str, advice: &str) -> Error {
-    Error::user("unsupported", format!("'{text:.40}' is not supported; {advice}"))
+    Error::user(Code::Unsupported, format!("'{text:.40}' is not supported; {advice}"))
 }
 
 fn in_utc(text: &str) -> Result<String> {
@@ -174,7 +178,7 @@ fn in_utc(text: &str) -> Result<String> {
 fn parse_in_utc(text: &str) -> Result<chrono::DateTime<chrono::Utc>> {
     parse_instant_in_sql(text).ok_or_else(|| {
         let advice = "write one like 2024-02-29 13:05:00 Europe/Oslo";
-        Error::user("bad_value", format!("'{text:.60}' cannot be read as a timestamp; {advice}"))
+        Error::user(Code::BadValue, format!("'{text:.60}' cannot be read as a timestamp; {advice}"))
     })
 }
 
@@ -348,6 +352,7 @@ impl ScalarUDFImpl for Spelling {
             Self::ForHugeint => "text_for_hugeint",
             Self::ForTimeOfDay => "text_for_time_of_day",
             Self::ForUuid => "text_for_uuid",
+            Self::ForJson => "text_for_json",
             Self::ForNumber => "text_for_number",
             Self::ForInterval => "text_for_interval",
             Self::ForPattern => "text_for_pattern",

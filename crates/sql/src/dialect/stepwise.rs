@@ -100,7 +100,9 @@ impl Stepwise {
 
     pub fn all() -> Vec<ScalarUDF> {
         let dear = SessionStateDefaults::default_scalar_functions().into_iter().filter(|it| Self::suits(it));
-        let dear = dear.chain([false, true].map(Like::function));
+        let dear = dear
+            .chain([false, true].map(Like::function))
+            .chain([Arc::new(super::Digest::RegexpExtract.into())]);
         dear.map(|function| Self::of(Lengthening::of(&function).map_or(function, Arc::new))).collect()
     }
 

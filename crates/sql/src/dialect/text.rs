@@ -12,7 +12,7 @@ use arrow::compute::kernels::length::length;
 use arrow::compute::{cast, concat, max};
 use arrow::datatypes::{DataType, FieldRef, Int64Type};
 use ballpark_catalog::LongestText;
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::SessionStateDefaults;
@@ -36,7 +36,7 @@ pub fn within_limit(bytes: usize) -> Result<(), Error> {
         return Ok(());
     }
     let message = format!("a query may write or compute texts of up to {LONGEST_TEXT} bytes, and no longer");
-    Err(Error::user("too_large", message))
+    Err(Error::user(Code::TooLarge, message))
 }
 
 /// The same values, if they are short and there is room for more.

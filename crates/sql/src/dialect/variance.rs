@@ -77,7 +77,7 @@ impl AggregateUDFImpl for Variance {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Spread {
+pub struct Spread {
     pub count: f64,
     pub origin: f64,
     /// From the origin.
@@ -98,16 +98,19 @@ impl Total for Spread {
 }
 
 impl Spread {
+    #[inline]
     pub fn of(value: f64) -> Self {
         Self { count: 1.0, origin: value, mean: 0.0, squares: if value.is_finite() { 0.0 } else { f64::NAN } }
     }
 
     /// From this mean to the other's.
+    #[inline]
     pub fn gap(self, other: Self) -> f64 {
         (other.origin - self.origin) + (other.mean - self.mean)
     }
 
-    fn merge(&mut self, other: Self) {
+    #[inline]
+    pub fn merge(&mut self, other: Self) {
         if self.count == 0.0 {
             *self = other;
         } else if other.count > 0.0 {

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray
 use arrow::compute::kernels::cmp::eq;
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_timezone::Zone;
 use chrono::{DateTime, Datelike, Months};
 use datafusion::common::{ScalarValue, not_impl_err};
@@ -79,7 +79,7 @@ fn is_infinite(time: i64) -> bool {
 }
 
 fn outside() -> Error {
-    Error::user("overflow", "a local time lies outside the calendar")
+    Error::user(Code::Overflow, "a local time lies outside the calendar")
 }
 
 /// What a session's zone is written out as. That is the last argument of each, and a constant.
@@ -179,7 +179,7 @@ impl InZone {
 }
 
 /// `pass` is shown each instant and local time that is converted on the way.
-fn sum(
+pub(super) fn sum(
     zone: &Zone,
     mut instant: i64,
     span: IntervalMonthDayNano,
@@ -212,7 +212,7 @@ pub fn lengths_in(zone: &Zone, spans: [IntervalMonthDayNano; 2]) -> Result<BTree
     if years > MOST_YEARS {
         let message =
             format!("outside UTC, a RANGE over instants may span {MOST_YEARS} years; write UNBOUNDED");
-        return Err(Error::user("unsupported", message));
+        return Err(Error::user(Code::Unsupported, message));
     }
     let (mut instant, mut lengths) = (-(130 + years) * YEAR, BTreeSet::new());
     while instant < (150 + years) * YEAR {

@@ -13,6 +13,7 @@
 //! drop only those that can make no difference. Every relation is read once for each of the others, which is why no query begins so.
 
 mod full_joins;
+mod one_sided;
 
 use std::sync::Arc;
 
@@ -25,6 +26,8 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+pub use self::one_sided::has_one_sided_test;
+use self::one_sided::with_tests_as_keys;
 use super::columns::is_strict;
 use super::duplicates::Comparison;
 use super::once::{Once, has, is_unsteady};
@@ -38,15 +41,14 @@ const MOST_PARTS: usize = 64;
 
 /// The same rows. With [`Moved::All`], a key may be computed for a row that the plan would have dropped before that.
 pub fn fully_reduced(plan: LogicalPlan, moved: Moved) -> Result<LogicalPlan> {
-    let mut reducer = Reducer { moved, names: 0 };
-    let plan = if moved == Moved::All { reducer.reduce_full_joins(plan)? } else { plan };
-    reducer.reduce(plan)
+    Reducer { moved, names: 0 }.reduce(with_tests_as_keys(plan, moved)?)
 }
 
-/// Whether it has a join whose pairs something else could drop.
+/// Whether it has a join whose pairs something else could drop, or that it could drop itself before it tries them.
 pub fn may_drop_pairs(plan: &LogicalPlan) -> bool {
     let is_outer = |step: &LogicalPlan| matches!(step, LogicalPlan::Join(it) if it.join_type.is_outer());
     count(plan, is_join) > 1
+        || has(plan, |step| matches!(step, LogicalPlan::Join(it) if has_one_sided_test(it)))
         || count(plan, |step| matches!(step, LogicalPlan::Filter(_)) && has(step, is_outer)) > 0
 }
 
@@ -73,6 +75,8 @@ struct Region {
     marks: Vec<Link>,
     /// Conditions on one relation and its marks.
     tests: Vec<Origin>,
+    /// Conditions on one relation alone.
+    filters: Vec<Origin>,
 }
 
 /// Keys of two relations, the target's first.
@@ -144,6 +148,7 @@ impl Region {
                     let own = tests.iter().filter(|it| it.relation == link.source).map(|it| it.expr.clone());
                     self.exclusions.extend(conjunction(own).map(|test| (link.clone(), Some(test))));
                 }
+                self.filters.extend(tests.iter().filter(|it| it.kind == Kind::Plain).cloned());
                 self.tests.extend(tests.into_iter().filter(|it| it.kind == Kind::Marked));
                 inputs.remove(0)
             }
@@ -305,6 +310,10 @@ impl Reducer {
         }
         let relations = (0..region.relations.len()).map(|at| self.reduced_within(&region, at));
         region.relations = relations.try_collect()?;
+        if self.moved == Moved::All {
+            let relations = (0..region.relations.len()).map(|at| self.without_vain_keys(&region, at));
+            region.relations = relations.try_collect()?;
+        }
         let steps: usize = region.relations.iter().map(|it| count(it, |_| true)).sum();
         if steps * region.relations.len() > MOST_STEPS {
             return self.with_relations(plan, false, &mut region.relations.into_iter());
@@ -346,7 +355,17 @@ impl Reducer {
         relation: usize,
         asking: Option<usize>,
     ) -> Result<LogicalPlan> {
-        let mut rows = region.relations[relation].clone();
+        self.reduced_from(region.relations[relation].clone(), region, forest, (relation, asking))
+    }
+
+    /// The same of other `rows` in the relation's place.
+    fn reduced_from(
+        &mut self,
+        mut rows: LogicalPlan,
+        region: &Region,
+        forest: &[[usize; 2]],
+        (relation, asking): (usize, Option<usize>),
+    ) -> Result<LogicalPlan> {
         for link in region.needs.iter().filter(|it| it.target == relation && Some(it.source) != asking) {
             let source = match forest.contains(&link.pair()) {
                 true => self.reduced(region, forest, link.source, Some(relation))?,

@@ -27,6 +27,8 @@ pub(super) struct FanOut {
     /// The rows of each key of the load, with those in earlier segments. In order.
     counts: Vec<(u64, u64)>,
     median: u64,
+    /// Those of them that are above the median, and not hot.
+    large: Vec<(u64, u64)>,
 }
 
 impl FanOut {
@@ -40,14 +42,21 @@ impl FanOut {
         let window = sample_window(layout, counts.len(), earlier);
         let in_window = |&(hash, _): &(u64, u64)| window.contains(&position_in(hash));
         let mut sample: Vec<_> = counts.iter().copied().take_while(in_window).collect();
+        let range = rows.range_of(column);
         for segment in earlier {
             sample.extend(key.count(segment, [segment.rows_at(window.clone())?])?);
-            add_to(&mut counts, &key.count(segment, segment.rows_of_each(&positions)?)?);
+            // New keys mostly count upward, and then none need be sought.
+            let ranges = range.zip(segment.stats(segment.shard_key()?).range);
+            if ranges.is_none_or(|(new, old)| new.0.max(old.0) <= new.1.min(old.1)) {
+                add_to(&mut counts, &key.count(segment, segment.rows_of_each(&positions)?)?);
+            }
         }
         let median = median(add_up(sample).into_iter().map(|(_, rows)| rows));
 
         let hot = counts.iter().filter(|&&(_, rows)| rows > hot_rows(median));
+        let large = counts.iter().filter(|&&(_, rows)| rows > median && rows <= hot_rows(median));
         Ok(Self {
+            large: large.copied().collect(),
             hot: hot.map(|&(hash, _)| position_in(hash)).dedup().collect(),
             key: Some(key),
             over: earlier.iter().map(|it| it.info().id).chain(bands.iter().map(|band| band.id)).collect(),
@@ -58,20 +67,26 @@ impl FanOut {
 
     /// For a band's footer. It speaks only of the band's own keys, so that a query of other times need not fear them.
     pub fn counted(&self, band: &Band) -> Counted {
-        let (hot, mut rest) = (hot_rows(self.median), self.counts.iter());
-        let keys = band.keys.iter().filter(|key| !key.is_null);
-        let sizes = keys.filter_map(|key| Some((key.position(), rest.find(|it| it.0 == key.hash)?.1)));
-        let mut roll = Roll { hot_rows: hot, ..Roll::default() };
-        for (key, rows) in sizes.filter(|&(_, rows)| rows <= hot) {
-            if rows <= self.median {
-                roll.unlisted = roll.unlisted.max(rows);
-            } else {
-                roll.listed.push((key, rows));
+        let mut roll = Roll { hot_rows: hot_rows(self.median), ..Roll::default() };
+        roll.listed.extend(sizes_in(band, &self.large));
+        for (_, rows) in sizes_in(band, &self.counts).filter(|&(_, rows)| rows <= self.median) {
+            roll.unlisted = roll.unlisted.max(rows);
+            if rows == self.median {
+                break;
             }
         }
         roll.keep_largest(MOST_WARM);
         Counted::new(self.key.clone(), &self.over, roll)
     }
+}
+
+/// Of the band's keys, those that have a count. Both are in order.
+fn sizes_in(band: &Band, counts: &[(u64, u64)]) -> impl Iterator<Item = (Position, u64)> {
+    let mut counts = counts.iter().peekable();
+    band.keys.iter().filter(|key| !key.is_null).filter_map(move |key| {
+        while counts.next_if(|(other, _)| *other < key.hash).is_some() {}
+        Some((key.position(), counts.next_if(|(other, _)| *other == key.hash)?.1))
+    })
 }
 
 /// Both are in order. Keys that have no count yet are passed over.

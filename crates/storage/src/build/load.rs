@@ -6,10 +6,11 @@ use arrow::compute::interleave;
 use arrow::datatypes::Schema;
 use ballpark_error::{Error, Result};
 
+use super::stats::integer_range;
 use crate::normalize;
 
 /// A batch, and a row in it.
-pub(super) type Place = (u32, u32);
+pub type Place = (u32, u32);
 
 pub(super) struct Load {
     pub batches: Vec<RecordBatch>,
@@ -31,6 +32,12 @@ impl Load {
     /// There must be a batch.
     pub fn schema(&self) -> &Schema {
         self.batches[0].schema_ref()
+    }
+
+    /// The least and the greatest value of a column, if it is stored as integers and has any.
+    pub fn range_of(&self, column: usize) -> Option<(i64, i64)> {
+        let each = self.batches.iter().filter_map(|batch| integer_range(batch.column(column)));
+        each.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
     }
 
     /// Every column of these rows.

@@ -9,6 +9,7 @@ mod load;
 mod order;
 mod outliers;
 mod pins;
+mod side;
 mod stats;
 
 use std::ops::RangeInclusive;
@@ -24,10 +25,14 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Column, Encoding, Footer, Outliers, Runs, Writer};
-use crate::{PartitionId, Position, Segment, SegmentInfo};
+use crate::{Bulk, ColumnStats, PartitionId, Position, Segment, SegmentInfo};
 use fan_out::FanOut;
 use load::Load;
+pub use load::Place;
 use order::Band;
+pub(crate) use pins::pins_of_outliers;
+pub use side::{build_scratch_file, build_side_file};
+pub(crate) use side::{write_side_file, write_without_stats};
 
 /// To be stored once for each run, the columns together may split off one more run for this many keys.
 const KEYS_PER_SPLIT: usize = 64;
@@ -62,6 +67,18 @@ pub fn build_segments(
     layout: Layout,
     earlier: &[Arc<Segment>],
 ) -> Result<Vec<(SegmentInfo, Bytes)>> {
+    Ok(build_traced(batches, layout, earlier)?.into_iter().map(|(file, _)| file).collect())
+}
+
+/// A segment's file, and where each of its rows lay among the batches.
+pub type Traced = ((SegmentInfo, Bytes), Vec<Place>);
+
+/// As [`build_segments`], for a caller that needs to know where each row has gone.
+pub fn build_traced(
+    batches: &[RecordBatch],
+    layout: Layout,
+    earlier: &[Arc<Segment>],
+) -> Result<Vec<Traced>> {
     let rows = Load::new(batches)?;
     if rows.len() == 0 {
         return Ok(Vec::new());
@@ -77,10 +94,13 @@ pub fn build_segments(
     }
     let bands = order::cut(&rows, layout)?;
     let fan_out = FanOut::count(&rows, &bands, layout, earlier)?;
-    bands.into_par_iter().map(|band| build_segment(&rows, band, layout, &fan_out)).collect()
+    bands
+        .into_par_iter()
+        .map(|band| Ok((build_segment(&rows, &band, layout, &fan_out)?, band.rows)))
+        .collect()
 }
 
-fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> Result<(SegmentInfo, Bytes)> {
+fn build_segment(rows: &Load, band: &Band, layout: Layout, fan_out: &FanOut) -> Result<(SegmentInfo, Bytes)> {
     let (len, sorted) = (band.rows.len(), rows.take(&band.rows)?);
     let (run_starts, per_run) = choose_runs(&sorted, &band.key_starts)?;
 
@@ -97,7 +117,7 @@ fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> R
 
     let pinned = runs.pinned();
     let found: Vec<_> = sorted.iter().map(outliers::find).collect::<Result<_>>()?;
-    let pinned_rows = pins::choose(&band, &fan_out.hot, found.iter().flatten());
+    let pinned_rows = pins::choose(band, &fan_out.hot, found.iter().flatten());
     let (mut columns, mut all_stats) = (Vec::new(), Vec::new());
     for ((values, per_run), found) in sorted.iter().zip(per_run).zip(found) {
         let stored = if per_run { take(values, &starts, None)? } else { values.clone() };
@@ -106,22 +126,27 @@ fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> R
         let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &pinned_rows });
         let outliers = Outliers::write(&mut writer, &outliers.unwrap_or_default());
         all_stats.push(stats::describe(&stored, values.null_count() as u64, bulk, writer.len() - start));
-        columns.push(Column { encoding, per_run, outliers });
+        columns.push(Column { encoding, per_run, outliers, searches: Default::default() });
     }
 
     let info = SegmentInfo {
         id: band.id,
         partition: layout.partition_id(),
-        rows: len as u64,
+        stored_rows: len as u64,
         bytes: 0,
         columns: all_stats.into_iter().collect(),
     };
     let here =
         |keys: &[Position]| keys.iter().copied().filter(|key| positions.binary_search(key).is_ok()).collect();
-    let footer =
-        Footer { info, runs, columns, hot_keys: here(&fan_out.hot), counted: fan_out.counted(&band) };
+    let footer = Footer { info, runs, columns, hot_keys: here(&fan_out.hot), counted: fan_out.counted(band) };
     let file = footer.write(writer)?;
     Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))
+}
+
+/// The statistics of a column that has this one value in so many rows.
+pub(crate) fn describe_constant(value: &ArrayRef, rows: u64) -> Result<ColumnStats> {
+    let bulk = outliers::find(value)?.map(|(bulk, _)| Bulk { ordinary: bulk.all, ..bulk });
+    Ok(stats::describe(value, rows * value.null_count() as u64, bulk, 0))
 }
 
 /// The rows that start a run, and for each column whether it is constant within every run.

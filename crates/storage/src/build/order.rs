@@ -146,10 +146,7 @@ fn split_evenly(rows: &mut [Row], parts: usize) -> Vec<&mut [Row]> {
 /// Moves rows that are in a random order to evenly spaced positions. Those need not be stored, and give every slice its
 /// fair number of rows.
 fn space_evenly(rows: &mut [Row], positions: RangeInclusive<Position>) {
-    let width = u64::from(positions.end() - positions.start()) + 1;
-    let gap = width.div_ceil(rows.len() as u64);
-    let first = u64::from(*positions.start()) + rand::random_range(0..gap);
-    let line = Line::through(first as i64, (width - gap) as u32, rows.len());
+    let line = Line::spread_over(positions, rows.len(), rand::random());
     for (index, row) in rows.iter_mut().enumerate() {
         row.hash = (line.at(index) as u64) << 32 | index as u64;
     }

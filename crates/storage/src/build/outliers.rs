@@ -7,6 +7,8 @@
 //! Which rows are listed decides only how fast intervals narrow. They are honest because the range of the *other*
 //! rows is exact.
 
+use std::borrow::Cow;
+
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
@@ -27,11 +29,11 @@ pub(super) fn find(values: &ArrayRef) -> Result<Option<(Bulk, Vec<Outlier>)>> {
         return Ok(None);
     }
     let values = in_stored_units(values)?;
-    let numbers: Vec<f64> = match values.nulls() {
-        Some(_) => values.iter().flatten().collect(),
-        None => values.values().to_vec(),
+    let numbers: Cow<[f64]> = match values.nulls() {
+        Some(nulls) => nulls.valid_indices().map(|row| values.value(row)).collect(),
+        None => values.values()[..].into(),
     };
-    let all = numbers.iter().copied().fold(Span::EMPTY, Span::with);
+    let all = numbers.iter().copied().fold(Span::EMPTY, widened);
     let mut sample: Vec<f64> =
         numbers.iter().copied().step_by(numbers.len().div_ceil(SAMPLED_VALUES)).collect();
     sample.retain(|value| value.is_finite());
@@ -40,7 +42,11 @@ pub(super) fn find(values: &ArrayRef) -> Result<Option<(Bulk, Vec<Outlier>)>> {
         return Ok(Some((Bulk { centre, ordinary: all, all }, Vec::new())));
     }
     let (mut ordinary, mut outliers) = (Span::EMPTY, Vec::new());
-    for (row, value) in (0..).zip(&values).filter_map(|(row, value)| Some((row, value?))) {
+    for (row, &value) in (0..).zip(values.values()) {
+        // What lies in the span so far lies between the ends too.
+        if ordinary.holds(value) || values.is_null(row as usize) {
+            continue;
+        }
         if ends.holds(value) {
             ordinary = ordinary.with(value);
         } else {
@@ -48,6 +54,15 @@ pub(super) fn find(values: &ArrayRef) -> Result<Option<(Bulk, Vec<Outlier>)>> {
         }
     }
     Ok(Some((Bulk { centre, ordinary, all }, outliers)))
+}
+
+/// Few values widen a span. The processor foresees that, and so need not wait for one value before it takes the next.
+fn widened(span: Span, value: f64) -> Span {
+    if span.holds(value) {
+        return span;
+    }
+    std::hint::cold_path();
+    span.with(value)
 }
 
 /// The median, and the span beyond which values are listed.

@@ -27,13 +27,7 @@ pub(super) fn choose<'a>(
     let hot = keys
         .filter(|(_, key)| key.rows as usize <= LONGEST_HOT_KEY && hot.binary_search(&key.position()).is_ok())
         .map(|(start, key)| start..start + key.rows as usize);
-    let outliers = columns.flat_map(|(Bulk { centre, ordinary, .. }, outliers)| {
-        let spread = f64::max(ordinary.high - centre, centre - ordinary.low);
-        let far = outliers.iter().filter(|(_, value)| !(ordinary.low..=ordinary.high).contains(value));
-        far.map(move |&(row, value)| (row as usize, (value - centre).abs() / spread))
-    });
-    let outliers =
-        outliers.sorted_by(|a, b| b.1.total_cmp(&a.1)).map(|(row, _)| unit_of(row, &band.key_starts));
+    let outliers = furthest_first(columns).map(|row| unit_of(row as usize, &band.key_starts));
 
     let (mut pinned, most) = (BTreeSet::new(), band.rows.len() / ROWS_PER_PINNED);
     let mut pin = |claims: &mut dyn Iterator<Item = Range<usize>>, most: usize| {
@@ -44,6 +38,20 @@ pub(super) fn choose<'a>(
     pin(&mut hot.sorted_by_key(Range::len), most / 2);
     pin(&mut { outliers }, most);
     pinned.into_iter().collect()
+}
+
+/// The same for a segment of so many rows, each of which is read alone. They are in no order.
+pub(crate) fn pins_of_outliers(columns: &[(Bulk, Vec<Outlier>)], rows: u32) -> impl Iterator<Item = u32> {
+    furthest_first(columns.iter()).unique().take(rows as usize / ROWS_PER_PINNED)
+}
+
+fn furthest_first<'a>(columns: impl Iterator<Item = &'a (Bulk, Vec<Outlier>)>) -> impl Iterator<Item = u32> {
+    let outliers = columns.flat_map(|(Bulk { centre, ordinary, .. }, outliers)| {
+        let spread = f64::max(ordinary.high - centre, centre - ordinary.low);
+        let far = outliers.iter().filter(|(_, value)| !(ordinary.low..=ordinary.high).contains(value));
+        far.map(move |&(row, value)| (row, (value - centre).abs() / spread))
+    });
+    outliers.sorted_by(|a, b| b.1.total_cmp(&a.1)).map(|(row, _)| row)
 }
 
 /// All the rows of its key, if those are few enough to be drawn as one.

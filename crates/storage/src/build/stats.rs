@@ -10,7 +10,6 @@ use crate::{Bulk, ColumnStats, DistinctSketch};
 
 /// `values` holds every value of the column, but perhaps not as often as the column does.
 pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>, bytes: usize) -> ColumnStats {
-    let integers = stored_integers(values).map(|all| Int64Array::new(all.into(), values.nulls().cloned()));
     let float_range = match values.data_type() {
         DataType::Float32 => {
             let floats = values.as_primitive::<Float32Type>();
@@ -22,10 +21,13 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>, bytes
         }
         _ => None,
     };
+    let range = integer_range(values);
+    let ends = range.map(|(least, greatest)| (least as f64, greatest as f64)).or(float_range);
     let (distinct, sketch) = count_distinct(values);
     ColumnStats {
         nulls,
-        range: integers.and_then(|integers| min(&integers).zip(max(&integers))),
+        range,
+        has_no_zero: ends.is_some_and(|ends| !has_a_zero(values, ends)),
         float_range: float_range.filter(|(least, greatest)| !least.is_nan() && !greatest.is_nan()),
         distinct,
         sketch,
@@ -33,6 +35,24 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>, bytes
         bulk,
         // A few values take a whole page, as many more would.
         value_bytes: bytes as f32 / values.len().next_multiple_of(PAGE_VALUES) as f32,
+    }
+}
+
+pub(super) fn integer_range(values: &dyn Array) -> Option<(i64, i64)> {
+    let integers = Int64Array::new(stored_integers(values)?.into(), values.nulls().cloned());
+    min(&integers).zip(max(&integers))
+}
+
+/// The values are looked at only if their `ends` lie on both sides of zero.
+fn has_a_zero(values: &dyn Array, (least, greatest): (f64, f64)) -> bool {
+    match values.data_type() {
+        _ if least > 0.0 || greatest < 0.0 => false,
+        _ if least == 0.0 || greatest == 0.0 => true,
+        DataType::Float32 => values.as_primitive::<Float32Type>().iter().any(|value| value == Some(0.0)),
+        DataType::Float64 => values.as_primitive::<Float64Type>().iter().any(|value| value == Some(0.0)),
+        _ => stored_integers(values).is_none_or(|all| {
+            Int64Array::new(all.into(), values.nulls().cloned()).iter().any(|value| value == Some(0))
+        }),
     }
 }
 

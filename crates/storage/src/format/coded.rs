@@ -64,8 +64,8 @@ impl LazyDictionary {
     }
 }
 
-/// A code for each value and the string of each code, unless the strings are too many to be worth it.
-pub(super) fn code(values: &StringViewArray) -> Option<(Vec<i64>, StringViewArray)> {
+/// A code for each value and the string of each code, unless the strings are too many to be worth it, or more than `most`.
+pub(crate) fn code(values: &StringViewArray, most: usize) -> Option<(Vec<i64>, StringViewArray)> {
     let mut known: HashMap<&str, i64, foldhash::fast::RandomState> = HashMap::default();
     let (mut codes, mut entries, mut bytes) = (Vec::with_capacity(values.len()), Vec::new(), 0);
     for value in values {
@@ -77,7 +77,7 @@ pub(super) fn code(values: &StringViewArray) -> Option<(Vec<i64>, StringViewArra
             })
         }));
         let seldom_repeat = entries.len() >= TRIED_ENTRIES && 10 * entries.len() > 9 * codes.len();
-        if seldom_repeat || bytes > MAX_DICTIONARY_BYTES || entries.len() > values.len() / 2 {
+        if seldom_repeat || bytes > MAX_DICTIONARY_BYTES || entries.len() > most {
             return None;
         }
     }

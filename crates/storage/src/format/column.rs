@@ -1,6 +1,7 @@
 //! How each stored type becomes streams.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::*;
@@ -12,6 +13,7 @@ use super::numbers::Numbers;
 use super::text::{Dictionary, Text};
 use super::{Decoded, Selection, Strings, Writer, corrupt};
 use crate::Outlier;
+use crate::excerpt::LazyBusyRows;
 use crate::paging::Contents;
 use crate::schema::SHORT_DECIMAL_DIGITS;
 
@@ -21,6 +23,22 @@ pub(crate) struct Column {
     /// Whether there is a value for each run, or one for each row.
     pub per_run: bool,
     pub outliers: Outliers,
+    #[serde(skip)]
+    pub searches: Searches,
+}
+
+/// What is known of the [searches](crate::SoughtValues) of one column of an open file.
+pub(crate) struct Searches {
+    /// The key of its filter in the cache, and of its copies in excerpts.
+    pub key: u128,
+    pub rows_read: AtomicUsize,
+    pub busy_rows: LazyBusyRows,
+}
+
+impl Default for Searches {
+    fn default() -> Self {
+        Self { key: rand::random(), rows_read: AtomicUsize::new(0), busy_rows: LazyBusyRows::default() }
+    }
 }
 
 /// Some rows in ascending order, and the bits of each one's value as a double.
@@ -75,29 +93,21 @@ impl Encoding {
     /// `pin` are the indexes of values that will often be read alone.
     pub fn write(writer: &mut Writer, values: &dyn Array, pin: &[u32]) -> Self {
         let mut stream = |numbers: Vec<i64>| Numbers::write(writer, &numbers, values.nulls(), pin);
-        if let Some(integers) = stored_integers(values) {
-            return Self::Narrow(stream(integers));
-        }
-        match values.data_type() {
-            DataType::Boolean => {
-                Self::Narrow(stream(values.as_boolean().values().iter().map(i64::from).collect()))
-            }
-            DataType::Float32 => Self::Narrow(stream(each::<Float32Type>(values, |v| v.to_bits().into()))),
-            DataType::Float64 => Self::Narrow(stream(each::<Float64Type>(values, |v| v.to_bits() as i64))),
-            DataType::Decimal128(..) => Self::Wide {
-                low: stream(each::<Decimal128Type>(values, |v| v as i64)),
-                high: stream(each::<Decimal128Type>(values, |v| {
-                    (v.wrapping_sub((v as i64).into()) >> 64) as i64
-                })),
-            },
-            _ => match code(values.as_string_view()) {
+        if let Some(texts) = values.as_string_view_opt() {
+            return match code(texts, texts.len() / 2) {
                 Some((codes, entries)) => Self::Coded {
                     codes: stream(codes),
                     entries: Text::write(writer, &entries),
                     dictionary: LazyDictionary::default(),
                 },
-                None => Self::Text(Text::write(writer, values.as_string_view())),
-            },
+                None => Self::Text(Text::write(writer, texts)),
+            };
+        }
+        let mut streams = stored_streams(values).into_iter().map(stream);
+        let low = streams.next().expect("every other type has a stream");
+        match streams.next() {
+            Some(high) => Self::Wide { low, high },
+            None => Self::Narrow(low),
         }
     }
 
@@ -152,6 +162,22 @@ impl Encoding {
     }
 }
 
+/// The numbers that stand for the slots of a column of any stored type but text. Only a long decimal has two for each.
+pub(crate) fn stored_streams(values: &dyn Array) -> Vec<Vec<i64>> {
+    if let Some(integers) = stored_integers(values) {
+        return vec![integers];
+    }
+    match values.data_type() {
+        DataType::Boolean => vec![values.as_boolean().values().iter().map(i64::from).collect()],
+        DataType::Float32 => vec![each::<Float32Type>(values, |v| v.to_bits().into())],
+        DataType::Float64 => vec![each::<Float64Type>(values, |v| v.to_bits() as i64)],
+        _ => vec![
+            each::<Decimal128Type>(values, |v| v as i64),
+            each::<Decimal128Type>(values, |v| (v.wrapping_sub((v as i64).into()) >> 64) as i64),
+        ],
+    }
+}
+
 /// The integer in each slot of an integer, date, timestamp or short decimal column.
 pub fn stored_integers(values: &dyn Array) -> Option<Vec<i64>> {
     Some(match values.data_type() {
@@ -161,6 +187,7 @@ pub fn stored_integers(values: &dyn Array) -> Option<Vec<i64>> {
         DataType::Int64 => each::<Int64Type>(values, i64::from),
         DataType::Date32 => each::<Date32Type>(values, i64::from),
         DataType::Timestamp(..) => each::<TimestampMicrosecondType>(values, i64::from),
+        DataType::Decimal64(..) => each::<Decimal64Type>(values, i64::from),
         DataType::Decimal128(..=SHORT_DECIMAL_DIGITS, _) => {
             each::<Decimal128Type>(values, |value| value as i64)
         }

@@ -33,6 +33,11 @@ impl Grid {
         Self { span: (least, greatest), bits: bits as u8, starts }
     }
 
+    /// One that knows only the least position and the greatest.
+    pub fn of_one_cell(span: (Position, Position)) -> Self {
+        Self { span, bits: Position::BITS as u8, starts: Vec::new() }
+    }
+
     pub fn span(&self) -> RangeInclusive<Position> {
         self.span.0..=self.span.1
     }

@@ -1,6 +1,10 @@
 //! Evenly spaced integers, which take no room to store.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
+
+use crate::Position;
 
 /// Its values ascend, and span less than 2³².
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -14,6 +18,13 @@ impl Line {
     /// `len` values from `first`, the last of which is `rise` further.
     pub fn through(first: i64, rise: u32, len: usize) -> Self {
         Self { first, slope: (u64::from(rise) << 32).div_ceil((len as u64).max(2) - 1) }
+    }
+
+    /// `len` positions that share a range evenly. The `random` number says where the first lies in its share.
+    pub fn spread_over(positions: RangeInclusive<Position>, len: usize, random: u64) -> Self {
+        let width = u64::from(positions.end() - positions.start()) + 1;
+        let gap = width.div_ceil(len.max(1) as u64);
+        Self::through((u64::from(*positions.start()) + random % gap) as i64, (width - gap) as u32, len)
     }
 
     /// The one that these values lie on, if they do.

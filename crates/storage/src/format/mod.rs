@@ -14,32 +14,45 @@
 mod ahead;
 mod coded;
 mod column;
+mod divisor;
 mod grid;
 mod line;
 mod needs;
 mod numbers;
+mod packed;
+mod page_bits;
 mod pages;
+mod picking;
 mod pinned;
 mod runs;
 mod selection;
+mod sweep;
 mod text;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use ahead::Ahead;
+pub(crate) use coded::code;
 pub use coded::tidy_dictionaries;
 pub use column::stored_integers;
-pub(crate) use column::{Column, Encoding, Outliers};
+pub(crate) use column::{Column, Encoding, Outliers, Searches, stored_streams};
 pub(crate) use line::Line;
 pub(crate) use needs::{Need, fetch};
 pub use numbers::PAGE_VALUES;
-pub(crate) use numbers::{Decoded, Numbers};
+pub(crate) use numbers::{Decoded, Numbers, common_step};
+pub(crate) use packed::Packed;
+pub(crate) use page_bits::{PageBits, SPARE_VALUES};
+pub use page_bits::{PageWords, slots as page_slots};
 pub(crate) use pages::Writer;
+#[cfg(target_arch = "x86_64")]
+pub(crate) use picking::look_up;
 pub(crate) use pinned::MOST_READ_TOGETHER;
 pub(crate) use runs::{Runs, repeat_runs};
 pub(crate) use selection::Selection;
+pub use sweep::Page;
+pub(crate) use sweep::Sweep;
 pub(crate) use text::Strings;
 
 use crate::keys::Counted;
@@ -99,7 +112,7 @@ impl Footer {
     }
 
     fn is_consistent(&self) -> bool {
-        let rows = self.info.rows;
+        let rows = self.info.stored_rows;
         rows <= MAX_ROWS as u64
             && rows == u64::from(self.runs.rows())
             && self.columns.len() == self.info.columns.len()
@@ -127,5 +140,5 @@ fn split_trailer(file: &Contents) -> Result<(&[u8], [u32; 4])> {
 
 #[cold]
 fn corrupt(what: &str) -> Error {
-    Error::transient("corrupt", format!("this copy cannot be read: {what}"))
+    Error::transient(Code::Corrupt, format!("this copy cannot be read: {what}"))
 }

@@ -11,11 +11,11 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering, fence};
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::corrupt;
-use crate::paging::{Contents, Reader, minute};
+use crate::paging::{Contents, Reader, epoch, minute};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pages {
@@ -26,6 +26,9 @@ pub(crate) struct Pages {
     /// The minute in which the kernel was last told to keep all of it.
     #[serde(skip)]
     kept: AtomicU32,
+    /// The last [epoch] in which all of it was found in memory.
+    #[serde(skip)]
+    resident_in: AtomicU32,
 }
 
 #[derive(Default)]
@@ -50,13 +53,14 @@ impl Writer {
         }
         let (start, directory) = (offsets[0], self.file.len() as u32);
         self.file.extend(offsets.into_iter().flat_map(u32::to_le_bytes));
-        Pages { start, directory, end: self.file.len() as u32, seed, kept: AtomicU32::new(0) }
+        let (kept, resident_in) = Default::default();
+        Pages { start, directory, end: self.file.len() as u32, seed, kept, resident_in }
     }
 
     pub(super) fn into_bytes(self) -> Result<Vec<u8>> {
         // Arrow's string views address at most 2 GiB.
         if self.file.len() > i32::MAX as usize {
-            return Err(Error::user("too_large", "these rows are too wide to store; shorten their text"));
+            return Err(Error::user(Code::TooLarge, "these rows are too wide to store; shorten their text"));
         }
         Ok(self.file)
     }
@@ -75,12 +79,24 @@ impl Pages {
     /// Whether all of it is in memory. Nobody then works out which pages are used, so an urgent reader keeps them all.
     #[inline]
     pub fn is_resident(&self, file: &Contents) -> bool {
-        let is_resident = file.is_resident(self.extent());
-        if is_resident && self.kept.load(Ordering::Relaxed) != minute() && Reader::is_urgent() {
+        let epoch = epoch();
+        if self.resident_in.load(Ordering::Relaxed) != epoch {
+            if !file.is_resident(self.extent()) {
+                return false;
+            }
+            self.resident_in.store(epoch, Ordering::Relaxed);
+        }
+        if self.kept.load(Ordering::Relaxed) != minute() && Reader::is_urgent() {
             self.kept.store(minute(), Ordering::Relaxed);
             (0..2).for_each(|_| file.keep(self.extent()));
         }
-        is_resident
+        true
+    }
+
+    /// Has the processor fetch the entry of the directory that says where a page lies.
+    #[inline]
+    pub fn ask_for_place(&self, file: &[u8], page: usize) {
+        crate::ask_for(file.as_ptr().wrapping_add(self.directory as usize + 4 * page));
     }
 
     /// Returns once this page is in memory.
@@ -99,16 +115,20 @@ impl Pages {
         Some(offset(pages.start)?..offset(pages.end)?)
     }
 
+    /// The bytes of some pages, and of so many more that follow them.
     #[inline]
-    pub fn unchecked<'a>(&self, file: &'a [u8], page: usize) -> Option<&'a [u8]> {
-        file.get(self.place(file, page..page + 1)?)
+    pub fn unchecked<'a>(&self, file: &'a [u8], pages: Range<usize>, more: usize) -> Option<&'a [u8]> {
+        self.ask_for_place(file, pages.end + 16);
+        let bytes = self.place(file, pages)?;
+        file.get(bytes.start..(bytes.end + more).min(self.directory as usize))
     }
 
     /// Has `copy` take what it needs from the page, and only then checks it. A mapped file can be damaged at
     /// any moment, and bytes that were sound a moment ago prove nothing.
+    #[inline(always)]
     pub fn read(&self, file: &[u8], page: usize, copy: impl FnOnce(&[u8]) -> Option<()>) -> Result<()> {
         let copied = || {
-            let (content, stated) = self.unchecked(file, page)?.split_last_chunk()?;
+            let (content, stated) = file.get(self.place(file, page..page + 1)?)?.split_last_chunk()?;
             copy(content)?;
             fence(Ordering::Acquire);
             (checksum(self.seed, page, content) == *stated).then_some(())

@@ -12,6 +12,7 @@ use ballpark_error::Result;
 use serde::{Deserialize, Serialize};
 
 use super::corrupt;
+use super::packed::Packed;
 use super::pages::{Pages, Writer};
 use crate::paging::Contents;
 
@@ -35,10 +36,7 @@ pub(super) struct Copies {
     /// The low half of each index, and for each stretch, where its indexes begin.
     lows: Box<[u16]>,
     starts: Box<[u32]>,
-    /// How far each value is from the least, in `width` bytes. Eight more follow the last.
-    distances: Box<[u8]>,
-    width: usize,
-    least: i64,
+    values: Packed,
 }
 
 impl Pinned {
@@ -85,21 +83,13 @@ impl Pinned {
 
 impl Copies {
     fn new(indexes: &[u32], values: &[i64]) -> Self {
-        let least = values.iter().copied().min().unwrap_or(0);
-        let distances = values.iter().map(|value| value.abs_diff(least));
-        let width = distances.clone().max().unwrap_or(0).checked_ilog(256).map_or(1, |it| it as usize + 1);
         let highs = 0..=indexes.last().map_or(0, |last| last >> STRETCH_BITS) + 1;
         Self {
             lows: indexes.iter().map(|&index| index as u16).collect(),
             starts: highs
                 .map(|high| indexes.partition_point(|index| index >> STRETCH_BITS < high) as u32)
                 .collect(),
-            distances: distances
-                .flat_map(|it| it.to_le_bytes().into_iter().take(width))
-                .chain([0; 8])
-                .collect(),
-            width,
-            least,
+            values: Packed::new(values),
         }
     }
 
@@ -138,8 +128,7 @@ impl Copies {
 
     #[inline]
     fn value(&self, at: usize) -> i64 {
-        let bytes = self.distances[at * self.width..].first_chunk().expect("eight more follow the last");
-        self.least.wrapping_add_unsigned(u64::from_le_bytes(*bytes) & u64::MAX >> (64 - 8 * self.width))
+        self.values.reader()(at)
     }
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::grid::Grid;
 use super::numbers::{Cursor, Numbers, PAGE_VALUES};
-use super::{Decoded, Selection, Writer, corrupt, fetch};
+use super::{Decoded, Line, Selection, Writer, corrupt, fetch};
 use crate::Position;
 use crate::paging::{Contents, NO_STOP};
 
@@ -58,6 +58,16 @@ impl Runs {
         Self { rows, grid, positions, starts, continued, pinned }
     }
 
+    /// Of rows that have no key. It reads no file.
+    pub fn evenly_spaced(rows: u32, positions: RangeInclusive<Position>, random: u64) -> Self {
+        let line = Line::spread_over(positions, rows as usize, random);
+        let at = |row: u32| line.at(row as usize) as Position;
+        let firsts = (0..rows).step_by(PAGE_VALUES).map(at).collect();
+        let positions = Sorted { numbers: Numbers::on(Some(line), rows), firsts };
+        let grid = Grid::of_one_cell((at(0), at(rows.saturating_sub(1))));
+        Self { rows, grid, positions, starts: None, continued: Vec::new(), pinned: Vec::new() }
+    }
+
     pub fn pinned(&self) -> Vec<u32> {
         self.pinned.iter().map(|&(_, run)| run).collect()
     }
@@ -88,8 +98,24 @@ impl Runs {
         run.wrapping_sub(self.continued.partition_point(|&continued| continued <= run) as u32)
     }
 
+    /// The rows at some positions, if the footer alone tells.
+    pub fn rows_known_at(&self, positions: &RangeInclusive<Position>) -> Option<Range<u32>> {
+        let Some(line) = self.positions.numbers.line().filter(|_| self.are_rows()) else {
+            return self.grid.rows_at(positions, self.rows);
+        };
+        let rows_below = |position: i64| {
+            let step = |rows: u32, bit: u32| match rows | 1 << bit {
+                more if more <= self.rows && line.at(more as usize - 1) < position => more,
+                _ => rows,
+            };
+            (0..=self.rows.max(1).ilog2()).rfold(0, step)
+        };
+        let first = rows_below((*positions.start()).into());
+        Some(first..first.max(rows_below(i64::from(*positions.end()) + 1)))
+    }
+
     pub fn rows_at(&self, file: &Contents, positions: RangeInclusive<Position>) -> Result<Range<u32>> {
-        if let Some(rows) = self.grid.rows_at(&positions, self.rows) {
+        if let Some(rows) = self.rows_known_at(&positions) {
             return Ok(rows);
         }
         let mut cursor = self.positions.numbers.cursor(file);

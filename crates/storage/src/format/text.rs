@@ -4,19 +4,29 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::{Array, StringViewArray, make_view};
-use arrow::buffer::Buffer;
+use arrow::buffer::{Buffer, NullBuffer};
 use ballpark_error::Result;
 use serde::{Deserialize, Serialize};
 
-use super::numbers::{Numbers, PAGE_VALUES};
+use super::numbers::{Cursor, Numbers, PAGE_VALUES};
 use super::pages::{Pages, Writer};
 use super::{Decoded, MAX_ROWS, Need, Selection, corrupt, fetch};
 use crate::paging::{Contents, NO_STOP};
 
 /// A view holds a string this long within itself. Longer ones lie in a numbered buffer.
 const INLINE_BYTES: u32 = 12;
+/// For each length of such a string, the bits of its bytes.
+static INLINE_MASKS: [u128; INLINE_BYTES as usize + 1] = {
+    let (mut masks, mut length) = ([0; INLINE_BYTES as usize + 1], 0);
+    while length < masks.len() {
+        masks[length] = (1 << (8 * length)) - 1;
+        length += 1;
+    }
+    masks
+};
 /// A page of long strings may be larger than memory, so only this much of one is copied at a time.
 const COPIED_BYTES: usize = 8 << 20;
+const MOST_ASKED_AHEAD: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Text {
@@ -44,45 +54,25 @@ impl Text {
                 NO_STOP,
             )?;
         }
-        let mut lengths = self.lengths.cursor(file);
-        let mut long_strings: Vec<u8> = Vec::new();
-        let (mut page, mut bytes, mut is_ascii) = (usize::MAX, Vec::new(), false);
-        // The string that the cursor has reached, where it lies in its page, and its view.
-        let (mut next, mut place, mut view): (u32, Range<usize>, u128) = (0, 0..0, 0);
-        // Where in the page those `bytes` begin.
-        let mut copied_from = None;
-        for index in at.iter() {
-            if index as usize / PAGE_VALUES != page {
-                page = index as usize / PAGE_VALUES;
-                (next, place, copied_from) = ((page * PAGE_VALUES) as u32, 0..0, None);
-            }
-            if next <= index {
-                for passed in next..=index {
-                    let length = lengths.get(passed)? as u32 * u32::from(lengths.is_valid(passed));
-                    place = place.end..place.end + length as usize;
-                }
-                let first = match copied_from {
-                    Some(first) if place.end <= first + bytes.len() => first,
-                    _ => {
-                        self.bytes.read(file, page, |content| {
-                            let end = content.len().min(place.start + COPIED_BYTES).max(place.end);
-                            content.get(place.start..end).map(|part| part.clone_into(&mut bytes))
-                        })?;
-                        is_ascii = bytes.is_ascii();
-                        *copied_from.insert(place.start)
+        let (mut lengths, mut page, mut long_strings) =
+            (self.lengths.cursor(file), TextPage::of(self, file), Vec::new());
+        let page_of = |index: u32| index as usize / PAGE_VALUES;
+        match at {
+            Selection::Ranges(ranges) => {
+                for range in ranges {
+                    for number in page_of(range.start)..=page_of(range.end - 1) {
+                        let first = (number * PAGE_VALUES) as u32;
+                        let indexes = range.start.max(first)..range.end.min(first + PAGE_VALUES as u32);
+                        page.turn_to(number, &mut lengths)?.read(indexes, &mut long_strings, out)?;
                     }
-                };
-                let string = bytes
-                    .get(place.start - first..place.end - first)
-                    .filter(|string| is_ascii || string.is_ascii() || str::from_utf8(string).is_ok());
-                let string = string.ok_or_else(|| corrupt("a string is malformed"))?;
-                view = make_view(string, out.buffers.len() as u32, long_strings.len() as u32);
-                if string.len() > INLINE_BYTES as usize {
-                    long_strings.extend(string);
                 }
-                next = index + 1;
             }
-            out.views.push(view, lengths.is_valid(index));
+            Selection::List(list) => {
+                for indexes in list.chunk_by(|&a, &b| page_of(a) == page_of(b)) {
+                    let page = page.turn_to(page_of(indexes[0]), &mut lengths)?;
+                    page.read(indexes.iter().copied(), &mut long_strings, out)?;
+                }
+            }
         }
         if long_strings.len() > i32::MAX as usize {
             return Err(corrupt("its strings are too long"));
@@ -107,6 +97,121 @@ impl Text {
         let mut entries = self.read_all(file)?;
         Ok(Dictionary { views: entries.views.values, long_strings: entries.buffers.pop() })
     }
+}
+
+/// A checked copy of one page of strings, or of a part of a very large one.
+struct TextPage<'a> {
+    text: &'a Text,
+    file: &'a Contents,
+    number: Option<usize>,
+    /// The part of the page that `bytes` has.
+    copied: Range<usize>,
+    /// They are followed by a view's worth of zeros, so that a short string can be taken with one load.
+    bytes: Vec<u8>,
+    is_ascii: bool,
+    /// It is full of strings in ASCII that fit their views, and has no NULL. Then no string needs a check of its own.
+    are_all_plain_and_short: bool,
+    /// Where each string begins, and where the last one ends.
+    starts: Vec<usize>,
+    nulls: Option<NullBuffer>,
+}
+
+impl<'a> TextPage<'a> {
+    fn of(text: &'a Text, file: &'a Contents) -> Self {
+        let (number, copied, bytes, is_ascii, are_all_plain_and_short, starts, nulls) = Default::default();
+        Self { text, file, number, copied, bytes, is_ascii, are_all_plain_and_short, starts, nulls }
+    }
+
+    fn turn_to(&mut self, number: usize, lengths: &mut Cursor) -> Result<&mut Self> {
+        if self.number.replace(number) == Some(number) {
+            return Ok(self);
+        }
+        let (first, mut read) = ((number * PAGE_VALUES) as u32, Decoded::with_capacity(PAGE_VALUES));
+        let end = self.text.lengths.len().min(first + PAGE_VALUES as u32);
+        lengths.read_range(first..end, &mut read, |length| length as u32 as usize)?;
+        (self.starts, self.nulls) = read.finish();
+        if let Some(nulls) = &self.nulls {
+            (!nulls.inner()).set_indices().for_each(|slot| self.starts[slot] = 0);
+        }
+        let are_short = self.starts.iter().fold(true, |all, &length| all & (length <= INLINE_BYTES as usize));
+        let are_all_short = are_short && self.nulls.is_none() && self.starts.len() == PAGE_VALUES;
+        let total = self.starts.iter_mut().fold(0, |start, length| start + std::mem::replace(length, start));
+        self.starts.push(total);
+        if total <= COPIED_BYTES {
+            self.copy(number, 0..total)?;
+        } else {
+            (self.copied, self.bytes) = (0..0, vec![0; size_of::<u128>()]);
+        }
+        self.are_all_plain_and_short = are_all_short && self.is_ascii;
+        Ok(self)
+    }
+
+    /// Copies these bytes of the page, and as many of those that follow as the bound allows.
+    fn copy(&mut self, number: usize, needed: Range<usize>) -> Result<()> {
+        self.text.bytes.read(self.file, number, |content| {
+            self.copied = needed.start..content.len().min(needed.start + COPIED_BYTES).max(needed.end);
+            content.get(self.copied.clone())?.clone_into(&mut self.bytes);
+            // The next page is most likely read next, and lies just behind.
+            let next = content.as_ptr_range().end;
+            (0..content.len().min(MOST_ASKED_AHEAD))
+                .step_by(64)
+                .for_each(|at| crate::ask_for(next.wrapping_add(at)));
+            Some(())
+        })?;
+        self.is_ascii = self.bytes.is_ascii();
+        self.bytes.extend([0; size_of::<u128>()]);
+        Ok(())
+    }
+
+    /// Of the string at this place in the copy, if that is short enough.
+    #[inline(always)]
+    fn inline_view(&self, Range { start, end }: Range<usize>) -> Option<u128> {
+        let (mask, padded) = (INLINE_MASKS.get(end - start)?, self.bytes.get(start..)?.first_chunk()?);
+        Some((u128::from_le_bytes(*padded) & mask) << u32::BITS | (end - start) as u128)
+    }
+
+    /// The indexes ascend, and may repeat.
+    #[inline]
+    fn read(
+        &mut self,
+        indexes: impl Iterator<Item = u32>,
+        long_strings: &mut Vec<u8>,
+        out: &mut Strings,
+    ) -> Result<()> {
+        if self.are_all_plain_and_short {
+            out.views.values.extend(indexes.map(|index| {
+                let slot = index as usize % PAGE_VALUES;
+                self.inline_view(self.starts[slot]..self.starts[slot + 1]).unwrap_or_default()
+            }));
+            return Ok(());
+        }
+        let (mut last_long, mut long_view) = (None, 0);
+        for index in indexes {
+            let slot = index as usize % PAGE_VALUES;
+            let Some(&[start, end]) = self.starts.get(slot..slot + 2) else { return Err(malformed()) };
+            if end > self.copied.end || start < self.copied.start {
+                self.copy(index as usize / PAGE_VALUES, start..end)?;
+            }
+            let (start, end) = (start - self.copied.start, end - self.copied.start);
+            let string = &self.bytes[start..end];
+            if !(self.is_ascii || last_long == Some(index) || str::from_utf8(string).is_ok()) {
+                return Err(malformed());
+            }
+            let view = self.inline_view(start..end).unwrap_or_else(|| {
+                if last_long.replace(index) != Some(index) {
+                    long_view = make_view(string, out.buffers.len() as u32, long_strings.len() as u32);
+                    long_strings.extend(string);
+                }
+                long_view
+            });
+            out.views.push(view, self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(slot)));
+        }
+        Ok(())
+    }
+}
+
+fn malformed() -> ballpark_error::Error {
+    corrupt("a string is malformed")
 }
 
 /// The distinct strings of a column, decoded once and then shared by every array that is read from it.

@@ -55,13 +55,13 @@ fn tag(id: SegmentId) -> u32 {
 /// The rolls of the sets of segments in which this one has the least id.
 #[derive(Default)]
 pub(crate) struct Rolls {
-    of_all: Shelf<Roll>,
+    of_all: CensusCache<Roll>,
     /// These are kept apart, since they outlast any number of later loads.
-    censuses: Shelf<Mutex<Census>>,
+    censuses: CensusCache<Mutex<Census>>,
 }
 
 /// Each by the sum of its segments' ids, and its positions.
-type Shelf<T> = Mutex<HashMap<(u128, RangeInclusive<Position>), Arc<T>>>;
+type CensusCache<T> = Mutex<HashMap<(u128, RangeInclusive<Position>), Arc<T>>>;
 
 /// Of these segments together, at these positions.
 pub(super) fn roll(
@@ -95,16 +95,16 @@ fn settle<'a>(all: &[&'a Arc<Segment>]) -> (Vec<&'a Arc<Segment>>, Vec<&'a Arc<S
 fn remembered<T>(
     segments: &[&Arc<Segment>],
     positions: &RangeInclusive<Position>,
-    shelf: fn(&Rolls) -> &Shelf<T>,
+    cache: fn(&Rolls) -> &CensusCache<T>,
     make: impl FnOnce() -> Result<T>,
 ) -> Result<Option<Arc<T>>> {
     let Some(keeper) = segments.iter().min_by_key(|it| it.info().id) else { return Ok(None) };
     let ids = segments.iter().map(|it| it.info().id.as_u128()).fold(0, u128::wrapping_add);
-    let (subject, shelf) = ((ids, positions.clone()), shelf(keeper.rolls()));
-    if let Some(known) = shelf.lock().get(&subject) {
+    let (subject, cache) = ((ids, positions.clone()), cache(keeper.rolls()));
+    if let Some(known) = cache.lock().get(&subject) {
         return Ok(Some(known.clone()));
     }
-    let (made, mut known) = (Arc::new(make()?), shelf.lock());
+    let (made, mut known) = (Arc::new(make()?), cache.lock());
     if known.len() >= MOST_REMEMBERED {
         known.clear();
     }
@@ -176,8 +176,9 @@ fn windows(
     segments: &[&Arc<Segment>],
     positions: &RangeInclusive<Position>,
 ) -> Result<impl Iterator<Item = RangeInclusive<Position>> + use<>> {
-    let runs_here =
-        |it: &&Arc<Segment>| Ok(u64::from(it.runs().len()) * rows_at(it, positions)? / it.info().rows.max(1));
+    let runs_here = |it: &&Arc<Segment>| {
+        Ok(u64::from(it.runs().len()) * rows_at(it, positions)? / it.info().stored_rows.max(1))
+    };
     let runs = segments.iter().map(runs_here).sum::<Result<u64>>()?;
     let count = runs.div_ceil(WINDOW_RUNS * segments.len() as u64).max(1);
     let (first, width) = (u64::from(*positions.start()), u64::from(positions.end() - positions.start()) + 1);

@@ -16,22 +16,24 @@ use crate::{KeyRuns, Rows, Segment};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ShardKey {
+    /// Its place in the file.
     pub column: usize,
     pub data_type: DataType,
 }
 
 impl ShardKey {
-    /// The hash and the rows of each key in these ascending ranges, NULL aside.
+    /// The hash and the rows of each key in these ascending ranges, NULL aside. Deleted rows count too, so that
+    /// whatever follows from a count depends on the files alone, and still holds if an undo brings rows back.
     pub fn count(
         &self,
         segment: &Arc<Segment>,
         ranges: impl IntoIterator<Item = Range<u32>>,
     ) -> Result<Vec<(u64, u64)>> {
-        let mut rows = Rows::new();
-        ranges.into_iter().for_each(|range| rows.push(segment, range));
+        let (segment, mut rows) = (segment.unmasked(), Rows::new());
+        ranges.into_iter().for_each(|range| rows.push(&segment, range));
         let KeyRuns { mut starts, firsts } = rows.key_runs(&[])?;
         starts.push(rows.len() as u32);
-        let keys = firsts.read(self.column, &self.data_type)?;
+        let keys = firsts.read(segment.shard_key()?, &self.data_type)?;
         let counted = hash_values(&keys).into_iter().zip(starts.windows(2)).enumerate();
         let counted = counted.filter(|(run, _)| keys.nulls().is_none_or(|nulls| nulls.is_valid(*run)));
         Ok(counted.map(|(_, (hash, rows))| (hash, u64::from(rows[1] - rows[0]))).collect())
@@ -41,8 +43,11 @@ impl ShardKey {
 /// One total for each key, in order.
 pub(crate) fn add_up<K: Copy + Ord>(mut counts: Vec<(K, u64)>) -> Vec<(K, u64)> {
     counts.sort_by_key(|&(key, _)| key);
-    let same_key = counts.chunk_by(|a, b| a.0 == b.0);
-    same_key.map(|counts| (counts[0].0, counts.iter().map(|(_, rows)| rows).sum())).collect()
+    counts.dedup_by(|(key, rows), (kept, total)| {
+        *total += if key == kept { *rows } else { 0 };
+        key == kept
+    });
+    counts
 }
 
 pub(crate) fn median(sizes: impl Iterator<Item = u64>) -> u64 {

@@ -91,6 +91,11 @@ impl LargeKeys {
         Ok(Self { hot, warm, rows_left })
     }
 
+    /// Whether every key is a single row.
+    pub fn are_rows(&self) -> bool {
+        self.rows_left <= 1 && self.hot.is_empty() && self.warm.is_empty()
+    }
+
     /// Whether any key at these positions has rows both in small loads and in other segments. If none has, a table of
     /// unique keys is still known to be one. New keys mostly count upward, and then nothing need be read.
     pub fn are_shared(
@@ -100,7 +105,7 @@ impl LargeKeys {
     ) -> Result<bool> {
         for segment in small {
             let Some(key) = &segment.counted().key else { continue };
-            let range = |segment: &Segment| segment.info().columns[key.column].range;
+            let range = |segment: &Segment| segment.stats(segment.shard_key().ok()?).range;
             let may_share = |other: &&&Arc<Segment>| {
                 range(segment).zip(range(other)).is_none_or(|(a, b)| a.0.max(b.0) <= a.1.min(b.1))
             };
@@ -148,7 +153,9 @@ impl Roll {
 
 fn rows_at(segment: &Segment, positions: &RangeInclusive<Position>) -> Result<u64> {
     match segment.info() {
-        info if info.partition.is_some_and(|partition| partition.positions() == *positions) => Ok(info.rows),
+        info if info.partition.is_some_and(|partition| partition.positions() == *positions) => {
+            Ok(info.stored_rows)
+        }
         _ => Ok(segment.rows_of_slice(positions)?.len() as u64),
     }
 }

@@ -26,7 +26,18 @@ static HANDLER: LazyLock<nix::Result<SigAction>> = LazyLock::new(|| {
     unsafe { sigaction(Signal::SIGBUS, &action) }
 });
 
+/// Linux limits a process's mappings, and one that has none left dies at its next allocation or thread. So files leave an
+/// eighth of them alone.
+static MOST_FILES: LazyLock<usize> = LazyLock::new(|| {
+    let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count").ok();
+    limit.and_then(|limit| limit.trim().parse().ok()).unwrap_or(65_530) / 8 * 7
+});
+
 struct Mapping(Mmap);
+
+pub(super) fn has_room() -> bool {
+    mapped().len() < *MOST_FILES
+}
 
 /// Damage to the file shows as bytes that fail their checksum.
 pub fn map(file: &File) -> io::Result<Bytes> {

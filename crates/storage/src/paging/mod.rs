@@ -24,8 +24,8 @@ mod requests;
 mod residency;
 
 use std::fs::File;
-use std::io;
 use std::ops::{Deref, Range};
+use std::os::unix::fs::FileExt;
 
 use ballpark_error::Result;
 use bytes::Bytes;
@@ -35,7 +35,7 @@ use mapping::{Advice, advise};
 pub use reader::Reader;
 pub(crate) use requests::{WIDEST_GAP_BYTES, fetch};
 use residency::Residency;
-pub(crate) use residency::minute;
+pub(crate) use residency::{epoch, minute};
 
 /// How much of a file that is streamed is in memory at once.
 const STREAMED_BYTES: usize = 2 << 20;
@@ -54,10 +54,25 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
-    pub fn map(file: &File) -> io::Result<Self> {
+    /// While the process has no mapping to spare, the file is read onto the heap instead.
+    pub fn map(file: &File) -> Result<Self> {
+        if !mapping::has_room() {
+            let length = file.metadata()?.len() as usize;
+            if !ballpark_memory::is_plentiful() {
+                return Err(ballpark_memory::shortage());
+            }
+            ballpark_memory::afford(length)?;
+            let mut bytes = vec![0; length];
+            file.read_exact_at(&mut bytes, 0)?;
+            return Ok(Bytes::from(bytes).into());
+        }
         let bytes = mapping::map(file)?;
         advise(&bytes, Advice::NoReadAhead);
         Ok(Self { residency: Some(Residency::of(bytes.len())), bytes })
+    }
+
+    pub fn is_on_heap(&self) -> bool {
+        self.residency.is_none()
     }
 
     #[inline]

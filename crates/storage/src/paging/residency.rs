@@ -117,7 +117,7 @@ fn words_of(blocks: &Range<usize>) -> Range<usize> {
 }
 
 #[inline]
-fn epoch() -> u32 {
+pub(crate) fn epoch() -> u32 {
     let now = CHEAP_CLOCK.now().map_or(0, |now| Duration::from(now).as_millis() as u64);
     if now >= LOOKED_AT_MS.load(Relaxed) + LOOK_EVERY_MS {
         LOOKED_AT_MS.store(now, Relaxed);

@@ -4,34 +4,47 @@
 //! *label* that says how it was drawn. Filters cut them down. Only [`Rows::read`] makes Arrow arrays, one column at
 //! a time and only of the rows that are left.
 
+mod beside;
+mod derived;
+mod few;
+mod live;
+mod memo;
+mod paged;
 mod piece;
+mod within;
 
-use std::borrow::Cow;
+use std::iter::{once, repeat};
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, RecordBatchOptions, UInt32Array,
 };
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
 use ballpark_error::{Error, Result};
 use hashbrown::hash_map::{Entry, HashMap};
+use itertools::{Either, Itertools};
 
-use crate::format::{Ahead, Decoded, Encoding, Numbers, Selection, Strings};
+use crate::excerpt::Excerpt;
+use crate::format::{Ahead, Decoded, Encoding, Selection, Strings};
+use crate::gather;
 use crate::paging::Contents;
+use crate::position::{hash_integer, position_in};
 use crate::schema::SHORT_DECIMAL_DIGITS;
-use crate::vectorized;
-use crate::{Position, Segment};
-use piece::{Piece, set_bits};
-
-/// Ranges that are shorter than this on average are quicker to read as a list of rows.
-const SHORT_RANGE: usize = 12;
+use crate::segment::StoredColumn;
+use crate::{Position, Segment, SoughtValues};
+pub(crate) use derived::test_each;
+pub use few::FewIntegers;
+use live::live_among;
+pub use paged::{PageReader, PageRun, PageSource, PageValues};
+use piece::{Piece, Stream};
 
 #[derive(Clone, Default)]
 pub struct Rows {
     pieces: Vec<Piece>,
     len: usize,
+    memos: memo::Memos,
 }
 
 /// Rows cut into runs, so that what is the same throughout a run is read and joined once.
@@ -47,14 +60,15 @@ impl Rows {
         Self::default()
     }
 
-    /// Ranges of one segment are cheapest when they come one after another, in order.
+    /// Adds those of these rows that are not deleted. Ranges of one segment are cheapest when they come one after another, in order.
     pub fn push(&mut self, segment: &Arc<Segment>, rows: Range<u32>) {
-        assert!(u64::from(rows.end) <= segment.info().rows, "rows {rows:?} are not in the segment");
+        assert!(u64::from(rows.end) <= segment.info().stored_rows, "rows {rows:?} are not in the segment");
         match self.pieces.last_mut() {
             _ if rows.is_empty() => {}
-            Some(Piece { segment: last, rows: Selection::Ranges(ranges), runs: None, labels: None })
-                if Arc::ptr_eq(last, segment) && ranges.last().is_some_and(|last| last.end <= rows.start) =>
-            {
+            _ if segment.live_rows_in(&rows) < rows.len() as u64 => self.push_labelled(segment, &[(rows, 0)]),
+            Some(Piece {
+                segment: last, rows: Selection::Ranges(ranges), runs: None, labels: None, ..
+            }) if Arc::ptr_eq(last, segment) && ranges.last().is_some_and(|last| last.end <= rows.start) => {
                 self.len += rows.len();
                 ranges.push(rows);
             }
@@ -63,23 +77,50 @@ impl Rows {
                 rows: Selection::range(rows),
                 runs: None,
                 labels: None,
+                places: None,
+                bits: None,
             }),
         }
     }
 
     /// Adds some ascending ranges of one segment, none of them empty, each with a label that stays with its rows.
+    /// Deleted rows are left out.
     pub fn push_labelled(&mut self, segment: &Arc<Segment>, ranges: &[(Range<u32>, u32)]) {
         let end = ranges.last().map_or(0, |(rows, _)| rows.end);
-        assert!(u64::from(end) <= segment.info().rows, "row {end} is not in the segment");
-        let bare = || ranges.iter().map(|(rows, _)| rows.clone());
-        let rows = match bare().map(|rows| rows.len()).sum::<usize>() {
-            len if len == ranges.len() => Selection::List(bare().map(|rows| rows.start).collect()),
-            len if len < SHORT_RANGE * ranges.len() => Selection::List(bare().flatten().collect()),
-            _ => Selection::Ranges(bare().collect()),
-        };
+        assert!(u64::from(end) <= segment.info().stored_rows, "row {end} is not in the segment");
+        let rows = live_among(segment, ranges.iter().map(|(rows, _)| rows));
         let has_labels = ranges.iter().any(|&(_, label)| label != 0);
-        let labels = has_labels.then(|| ranges.iter().map(|(rows, label)| (rows.end, *label)).collect());
-        self.push_piece(Piece { segment: segment.clone(), rows, runs: None, labels });
+        let stretches = ranges.chunk_by(|a, b| a.1 == b.1).filter_map(<[_]>::last);
+        let labels = has_labels.then(|| stretches.map(|(rows, label)| (rows.end, *label)).collect());
+        self.push_piece(Piece {
+            segment: segment.clone(),
+            rows,
+            runs: None,
+            labels,
+            places: None,
+            bits: None,
+        });
+    }
+
+    /// As [`Self::push_labelled`], for rows that may all be in an excerpt of their segment.
+    pub fn push_excerpted(
+        &mut self,
+        segment: &Arc<Segment>,
+        ranges: &[(Range<u32>, u32)],
+        excerpt: Option<&Arc<Excerpt>>,
+    ) {
+        let before = self.pieces.len();
+        self.push_labelled(segment, ranges);
+        if let Some(Piece { rows: Selection::List(rows), places, .. }) = self.pieces.get_mut(before) {
+            *places = excerpt.and_then(|excerpt| excerpt.locate(rows));
+        }
+    }
+
+    /// Each row's number in the file of its segment.
+    pub fn row_numbers(&self) -> Vec<u32> {
+        let mut numbers = Vec::with_capacity(self.len);
+        self.pieces.iter().for_each(|piece| piece.rows.iter().for_each(|row| numbers.push(row)));
+        numbers
     }
 
     /// The label of each row.
@@ -100,6 +141,9 @@ impl Rows {
     /// One column, which the table has as `data_type`. Decimals of up to 18 digits come back as Decimal64.
     pub fn read(&self, column: usize, data_type: &DataType) -> Result<ArrayRef> {
         use DataType::*;
+        if self.has_derived(column) {
+            return self.read_derived(column, data_type);
+        }
         match *data_type {
             Int8 => self.read_narrow::<Int8Type>(column, Int8, |value| value as i8),
             Int16 => self.read_narrow::<Int16Type>(column, Int16, |value| value as i16),
@@ -121,7 +165,7 @@ impl Rows {
             }
             Boolean => {
                 let (values, nulls) =
-                    self.read_numbers(|piece| piece.numbers_of(column), |v| v != 0)?.finish();
+                    self.read_numbers(|segment| Stream::of_column(segment, column), |v| v != 0)?.finish();
                 Ok(Arc::new(BooleanArray::new(
                     BooleanBuffer::collect_bool(self.len, |row| values[row]),
                     nulls,
@@ -155,9 +199,10 @@ impl Rows {
         let (mut kept, mut start) = (Rows::new(), 0);
         for piece in &self.pieces {
             let words: Vec<u64> = keep.slice(start, piece.rows.len()).bit_chunks().iter_padded().collect();
-            kept.push_piece(piece.pick(&set_bits(&words)));
+            kept.push_piece(piece.keep(&words));
             start += piece.rows.len();
         }
+        kept.memos = self.memos.filtered(keep, kept.len);
         kept
     }
 
@@ -166,20 +211,29 @@ impl Rows {
     pub fn between(&self, column: usize, low: i64, high: i64) -> Result<Rows> {
         let width = high.abs_diff(low);
         let test = move |value: i64| value.wrapping_sub(low) as u64 <= width;
+        if self.has_derived(column) {
+            let of_stored = |rows: &Rows| rows.between(column, low, high);
+            return self.filter_derived(column, |rows, derived| derived.between(rows, low, high), &of_stored);
+        }
         let mut kept = Rows::new();
         self.each_piece(|piece| {
-            let (stored, info) = (piece.segment.column(column)?, piece.segment.info());
-            let stats = &info.columns[column];
+            let (stream, stats) = (Stream::of_column(&piece.segment, column)?, piece.segment.stats(column));
             match stats.range {
-                None if stats.nulls == info.rows => {}
+                None if stats.nulls == piece.segment.info().stored_rows => {}
                 None => return Err(Error::bug(format!("column {column} holds no stored integers"))),
                 Some((least, greatest)) if low.max(least) > high.min(greatest) => {}
-                Some(_) if info.lies_between(column, low, high) => kept.push_piece(piece.clone()),
-                Some(_) => kept.push_piece(piece.passing(
-                    (stored.encoding.narrow()?, stored.per_run),
-                    test,
-                    false,
-                )?),
+                Some(_) if stats.lies_between(low, high) => kept.push_piece(piece.clone()),
+                Some(_)
+                    if low == high
+                        && !SoughtValues::integer(low).may_be_in(
+                            &piece.segment,
+                            column,
+                            piece.rows.len(),
+                        )? => {}
+                Some(_) if low == high => {
+                    kept.push_piece(piece.having(stream, once(low), || piece.passing(stream, test, false))?)
+                }
+                Some(_) => kept.push_piece(piece.passing(stream, test, false)?),
             }
             Ok(())
         })?;
@@ -193,12 +247,80 @@ impl Rows {
         test: impl Fn(i64) -> bool + Copy,
         null_passes: bool,
     ) -> Result<Rows> {
+        if self.has_derived(column) {
+            return self.filter_derived(
+                column,
+                |rows, derived| Ok(test_each(&derived.integers(rows)?, test, null_passes)),
+                &|rows| rows.passing(column, test, null_passes),
+            );
+        }
         let mut kept = Rows::new();
         self.each_piece(|piece| {
-            let stored = piece.segment.column(column)?;
-            kept.push_piece(piece.passing((stored.encoding.narrow()?, stored.per_run), test, null_passes)?);
+            kept.push_piece(piece.passing(Stream::of_column(&piece.segment, column)?, test, null_passes)?);
             Ok(())
         })?;
+        Ok(kept)
+    }
+
+    /// The rows of the segments that may hold one of these values. Rows are tested only against a short list of integers.
+    pub fn skip_to(&self, column: usize, sought: &SoughtValues) -> Result<Rows> {
+        let mut kept = Rows::new();
+        self.each_piece(|piece| {
+            if sought.may_be_in(&piece.segment, column, piece.rows.len())? {
+                kept.push_piece(piece.clone());
+            }
+            Ok(())
+        })?;
+        match sought.few_integers() {
+            Some(few) if !self.has_derived(column) => kept.among(column, few, false),
+            _ => Ok(kept),
+        }
+    }
+
+    /// The rows whose stored integer is one of a few, or else all the others, NULLs among them.
+    pub fn among(&self, column: usize, few: &FewIntegers, is_negated: bool) -> Result<Rows> {
+        if self.has_derived(column) {
+            return self.passing(column, |value| few.contains(value) != is_negated, is_negated);
+        }
+        self.among_stored(column, repeat(few), is_negated)
+    }
+
+    /// The same for the codes of a text, which mean something else in each segment. The result is `None` if `few` has no
+    /// set for one.
+    pub fn among_codes(
+        &self,
+        column: usize,
+        few: impl Fn(&Segment) -> Option<FewIntegers>,
+        is_negated: bool,
+    ) -> Result<Option<Rows>> {
+        let sets: Option<Vec<_>> = self.pieces.iter().map(|piece| few(&piece.segment)).collect();
+        let sets = sets.filter(|_| !self.has_derived(column));
+        sets.map(|sets| self.among_stored(column, sets.iter(), is_negated)).transpose()
+    }
+
+    /// With a set for each piece.
+    fn among_stored<'a>(
+        &self,
+        column: usize,
+        sets: impl Iterator<Item = &'a FewIntegers>,
+        is_negated: bool,
+    ) -> Result<Rows> {
+        let mut kept = Rows::new();
+        for (piece, few) in self.pieces.iter().zip(sets) {
+            let search_pages = |stream: Stream| {
+                piece.keeping(stream.per_run, &|at| {
+                    let (distances, nulls) = piece.read(stream, at, few.distance())?;
+                    let found = few.found(&distances, nulls.as_ref(), is_negated);
+                    Ok(found.bit_chunks().iter_padded().collect())
+                })
+            };
+            let narrow = |stream| match is_negated {
+                true => search_pages(stream),
+                false => piece.having(stream, few.values(), || search_pages(stream)),
+            };
+            let narrowed = Stream::of_column(&piece.segment, column).and_then(narrow);
+            kept.push_piece(narrowed.map_err(|error| piece.segment.blame(error))?);
+        }
         Ok(kept)
     }
 
@@ -206,7 +328,7 @@ impl Rows {
     pub fn at(&self, test: impl Fn(Position) -> bool + Copy) -> Result<Rows> {
         let mut kept = Rows::new();
         self.each_piece(|piece| {
-            let positions = (piece.segment.runs().positions(), true);
+            let positions = Stream::of_positions(&piece.segment);
             kept.push_piece(piece.passing(positions, move |at| test(at as Position), false)?);
             Ok(())
         })?;
@@ -216,6 +338,18 @@ impl Rows {
     /// The rows whose string passes a test that depends on nothing else. Where strings are coded, it is
     /// put to each dictionary entry, and not to each row.
     pub fn matching(&self, column: usize, test: impl Fn(ArrayRef) -> Result<BooleanBuffer>) -> Result<Rows> {
+        let of_stored = |rows: &Rows| rows.matching_stored(column, &test);
+        match self.has_derived(column) {
+            true => self.filter_derived(column, |rows, derived| derived.matching(rows, &test), &of_stored),
+            false => of_stored(self),
+        }
+    }
+
+    fn matching_stored(
+        &self,
+        column: usize,
+        test: impl Fn(ArrayRef) -> Result<BooleanBuffer>,
+    ) -> Result<Rows> {
         // The test may fail on an entry that none of these rows has, and that must not fail the query.
         match self.match_entries(column, &test) {
             Ok(Some(kept)) => Ok(kept),
@@ -232,15 +366,22 @@ impl Rows {
     ) -> Result<Rows> {
         let mut kept = Rows::new();
         self.each_piece(|piece| {
-            let (stored, passes) = (piece.segment.column(column)?, passes(&piece.segment));
-            let codes = (stored.encoding.narrow()?, stored.per_run);
-            kept.push_piece(if passes.len() <= u32::BITS as usize {
-                // A shift vectorises, where a look into a table does not.
-                let bits = passes.iter().rfold(0_u32, |bits, &passes| bits << 1 | u32::from(passes));
-                piece.passing(codes, move |code| bits.wrapping_shr(code as u32) & 1 == 1, null_passes)?
+            let (codes, passes) = (Stream::of_column(&piece.segment, column)?, passes(&piece.segment));
+            let search_pages = || {
+                if passes.len() <= u32::BITS as usize {
+                    // A shift vectorises, where a look into a table does not.
+                    let bits = passes.iter().rfold(0_u32, |bits, &passes| bits << 1 | u32::from(passes));
+                    piece.passing(codes, move |code| bits.wrapping_shr(code as u32) & 1 == 1, null_passes)
+                } else {
+                    piece.passing(codes, move |code| passes.get(code as usize) == Some(&true), null_passes)
+                }
+            };
+            let passing = passes.iter().positions(|&passes| passes).map(|code| code as i64);
+            kept.push_piece(if null_passes {
+                search_pages()
             } else {
-                piece.passing(codes, move |code| passes.get(code as usize) == Some(&true), null_passes)?
-            });
+                piece.having(codes, passing, search_pages)
+            }?);
             Ok(())
         })?;
         Ok(kept)
@@ -257,16 +398,13 @@ impl Rows {
             self.pieces.iter().map(|piece| translation(&piece.segment)).collect();
         let Some(translations) = translations else { return Ok(None) };
         let (mut codes, nulls) =
-            self.read_numbers(|piece| piece.numbers_of(column), |code| code as u32)?.finish();
+            self.read_numbers(|segment| Stream::of_column(segment, column), |code| code as u32)?.finish();
         let mut start = 0;
         for (piece, translation) in self.pieces.iter().zip(translations) {
             let codes = &mut codes[start..][..piece.rows.len()];
             // Only a NULL has a code with no entry.
             let translation = if translation.is_empty() { &[0] } else { translation };
-            vectorized(
-                #[inline(always)]
-                || translate(codes, translation),
-            );
+            gather(translation, codes);
             start += codes.len();
         }
         Ok(Some(UInt32Array::new(codes.into(), nulls)))
@@ -299,7 +437,16 @@ impl Rows {
 
     /// The position of each row.
     pub fn positions(&self) -> Result<Vec<Position>> {
-        Ok(self.read_numbers(Piece::positions, |at| at as Position)?.values)
+        Ok(self.read_numbers(|segment| Ok(Stream::of_positions(segment)), |at| at as Position)?.values)
+    }
+
+    /// The position that each row would have if this column were its shard key, and the column's NULLs, which have none.
+    pub fn positions_by(&self, column: usize, of: &DataType) -> Result<(Vec<Position>, Option<NullBuffer>)> {
+        if of.is_signed_integer() {
+            return self.integers(column, |key| position_in(hash_integer(key)));
+        }
+        let keys = self.read(column, of)?;
+        Ok((crate::positions(Some(&keys), self.len, 0), keys.nulls().cloned()))
     }
 
     /// `None` if there are no dictionaries, or they have nearly as many entries as there are rows.
@@ -313,12 +460,13 @@ impl Rows {
         let mut entries_of = HashMap::new();
         for Piece { segment, .. } in &self.pieces {
             if let Entry::Vacant(unseen) = entries_of.entry(segment.info().id) {
-                let encoding = &segment.column(column)?.encoding;
+                let stored = segment.column(column)?;
+                let encoding = &stored.column.encoding;
                 let few = encoding.coded().filter(|(_, entries)| listed + entries.len() <= self.len / 2);
                 if few.is_none() {
                     return Ok(None);
                 }
-                let dictionary = encoding.dictionary(segment.contents())?;
+                let dictionary = encoding.dictionary(stored.file)?;
                 dictionary.list(&mut entries);
                 unseen.insert(listed..listed + dictionary.len());
                 listed += dictionary.len();
@@ -347,27 +495,43 @@ impl Rows {
         data_type: DataType,
         convert: impl Fn(i64) -> T::Native + Copy,
     ) -> Result<ArrayRef> {
-        let values = self.read_numbers(|piece| piece.numbers_of(column), convert)?;
+        let values = self.read_numbers(|segment| Stream::of_column(segment, column), convert)?;
         Ok(primitive::<T>(values, data_type))
     }
 
-    /// `find` gives a piece's stream, and the place of its values in that.
+    /// `find` gives a segment's stream.
     fn read_numbers<T>(
         &self,
-        find: impl Fn(&Piece) -> Result<(&Numbers, Cow<Selection>)>,
+        find: impl Fn(&Segment) -> Result<Stream>,
         convert: impl Fn(i64) -> T + Copy,
     ) -> Result<Decoded<T>> {
-        let (mut reads, mut pages) =
-            (Vec::with_capacity(self.pieces.len()), Vec::with_capacity(self.len.min(256)));
+        // Each pass asks memory for what the next will need of every piece, so that those waits overlap.
+        let (mut reads, mut pages) = (Vec::with_capacity(self.pieces.len()), Vec::new());
         for piece @ Piece { segment, .. } in &self.pieces {
-            let (stream, at) = find(piece).map_err(|error| segment.blame(error))?;
-            stream.list_pages(segment.contents(), &at, &mut pages).map_err(|error| segment.blame(error))?;
-            reads.push((segment, stream, at));
+            let stream = find(segment).map_err(|error| segment.blame(error))?;
+            if let Some((copy, places)) = piece.copied(stream).map_err(|error| segment.blame(error))? {
+                copy.ask_for(places);
+                reads.push(Either::Left((copy, places)));
+            } else {
+                let at = piece.values_of(stream.per_run).map_err(|error| segment.blame(error))?;
+                stream.numbers.ask_for_directory(stream.file, &at);
+                reads.push(Either::Right((piece, stream, at)));
+            }
+        }
+        for (piece, stream, at) in reads.iter().filter_map(|read| read.as_ref().right()) {
+            let listed = stream.numbers.list_pages(stream.file, (at, piece.bits_of(at)), &mut pages);
+            listed.map_err(|error| piece.segment.blame(error))?;
         }
         let (ahead, mut out) = (Ahead::of(pages), Decoded::with_capacity(self.len));
-        for (segment, stream, at) in reads {
-            let read = stream.read_ahead(segment.contents(), &at, &ahead, &mut out, convert);
-            read.map_err(|error| segment.blame(error))?;
+        for read in reads {
+            match read {
+                Either::Left((copy, places)) => copy.read(places, &mut out, convert),
+                Either::Right((piece, stream, at)) => {
+                    let at = (&*at, piece.bits_of(&at));
+                    let read = stream.numbers.read_ahead(stream.file, at, &ahead, &mut out, convert);
+                    read.map_err(|error| piece.segment.blame(error))?;
+                }
+            }
         }
         Ok(out)
     }
@@ -379,25 +543,9 @@ impl Rows {
         mut read: impl FnMut(&Encoding, &Contents, &Selection) -> Result<()>,
     ) -> Result<()> {
         self.each_piece(|piece| {
-            let column = piece.segment.column(column)?;
-            read(&column.encoding, piece.segment.contents(), piece.values_of(column)?.as_ref())
+            let StoredColumn { file, column } = piece.segment.column(column)?;
+            read(&column.encoding, file, piece.values_of(column.per_run)?.as_ref())
         })
-    }
-}
-
-#[inline(always)]
-fn translate(codes: &mut [u32], translation: &[u32]) {
-    let Some(last) = translation.len().checked_sub(1) else { return };
-    // Up to sixteen small codes fit in a word, and a shift vectorises better than a look into a table.
-    if last < 16 && translation.iter().all(|&code| code < 16) {
-        let packed = translation.iter().rfold(0, |packed, &code| packed << 4 | u64::from(code));
-        for code in codes {
-            *code = (packed >> (4 * (*code & 15))) as u32 & 15;
-        }
-    } else {
-        for code in codes {
-            *code = translation[last.min(*code as usize)];
-        }
     }
 }
 

@@ -8,11 +8,15 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::buffer::NullBuffer;
 use ballpark_error::Result;
 
-use crate::Segment;
-use crate::format::{Column, Decoded, Numbers, Selection};
-use crate::vectorized;
+use crate::excerpt::{ColumnCopy, Places};
+use crate::format::{Decoded, Numbers, PageBits, Searches, Selection};
+use crate::offsets::{count_ones, kept, offsets_where, set_bits, words_of};
+use crate::paging::Contents;
+use crate::segment::StoredColumn;
+use crate::{PAGE_VALUES, Segment};
 
 #[derive(Clone)]
 pub(super) struct Piece {
@@ -23,6 +27,38 @@ pub(super) struct Piece {
     /// The row at which each stretch of one label ends, and that label. No range of `rows` spans two stretches.
     /// Absent if every label is zero.
     pub labels: Option<Arc<[(u32, u32)]>>,
+    /// Present only if the rows are a list, and an excerpt has them all.
+    pub places: Option<Places>,
+    /// Present only if the rows are a list. It has just the same rows.
+    pub bits: Option<Arc<PageBits>>,
+}
+
+/// One stream of numbers, and the file that holds it.
+#[derive(Clone, Copy)]
+pub(super) struct Stream<'a> {
+    pub file: &'a Contents,
+    pub numbers: &'a Numbers,
+    /// Whether it has a number for each run, or else for each row.
+    pub per_run: bool,
+    /// Absent unless it is a column.
+    pub searches: Option<&'a Searches>,
+}
+
+impl<'a> Stream<'a> {
+    /// Of a narrow column, or of the codes of a coded one.
+    pub fn of_column(segment: &'a Segment, column: usize) -> Result<Self> {
+        let StoredColumn { file, column } = segment.column(column)?;
+        Ok(Self {
+            file,
+            numbers: column.encoding.narrow()?,
+            per_run: column.per_run,
+            searches: Some(&column.searches),
+        })
+    }
+
+    pub fn of_positions(segment: &'a Segment) -> Self {
+        Self { file: segment.contents(), numbers: segment.runs().positions(), per_run: true, searches: None }
+    }
 }
 
 /// Some runs, and a range of rows within each.
@@ -31,12 +67,113 @@ type Parts<'a> = (Cow<'a, Selection>, Cow<'a, [Range<u32>]>);
 impl Piece {
     /// The rows at these ascending offsets.
     pub fn pick(&self, offsets: &[u32]) -> Self {
-        let runs = match &self.rows {
-            _ if offsets.len() == self.rows.len() => return self.clone(),
-            Selection::Ranges(_) => None,
-            Selection::List(_) => self.runs.as_ref().map(|runs| runs.pick(offsets)),
+        let of_list = |list: &[u32]| offsets.iter().map(|&offset| list[offset as usize]).collect();
+        self.narrowed(offsets.len(), of_list, || self.rows.pick(offsets))
+    }
+
+    /// The rows whose bits are set.
+    pub fn keep(&self, words: &[u64]) -> Self {
+        let count = count_ones(words);
+        if let Some(bits) = self.bits_of_kept(count, words) {
+            let rows = Selection::List(bits.list(count));
+            return Self { bits: Some(bits.into()), ..self.with(rows, None) };
+        }
+        self.narrowed(count, |list| kept(list, words), || self.rows.pick(&set_bits(words)))
+    }
+
+    /// Of the so many rows whose bits are set, if they are not all, and are quicker to read so.
+    fn bits_of_kept(&self, count: usize, words: &[u64]) -> Option<PageBits> {
+        let kept = match (&self.rows, &self.bits) {
+            _ if count == self.rows.len() || !PageBits::pay(count, self.rows.len() / PAGE_VALUES) => {
+                return None;
+            }
+            (Selection::Ranges(ranges), _) => PageBits::of(ranges).kept(words),
+            (Selection::List(_), Some(bits)) if self.runs.is_none() => bits.kept(words),
+            _ => return None,
         };
-        self.with(self.rows.pick(offsets), runs)
+        PageBits::pay(count, kept.pages()).then_some(kept)
+    }
+
+    /// Those of some places in a stream, if the places are its own rows.
+    pub fn bits_of(&self, at: &Selection) -> Option<&PageBits> {
+        self.bits.as_deref().filter(|_| std::ptr::eq(at, &self.rows))
+    }
+
+    /// So many of the rows. `of_list` takes them from any list that has an entry for each row.
+    fn narrowed(
+        &self,
+        count: usize,
+        of_list: impl Fn(&[u32]) -> Vec<u32>,
+        of_ranges: impl Fn() -> Selection,
+    ) -> Self {
+        let rows = match &self.rows {
+            _ if count == self.rows.len() => return self.clone(),
+            Selection::Ranges(_) => return self.with(of_ranges(), None),
+            Selection::List(rows) => Selection::List(of_list(rows)),
+        };
+        let runs = self.runs.as_ref().map(|runs| match runs {
+            Selection::List(runs) => of_list(runs),
+            Selection::Ranges(_) => of_list(&Vec::from_iter(runs.iter())),
+        });
+        let places = self
+            .places
+            .as_ref()
+            .map(|it| Places { excerpt: it.excerpt.clone(), places: of_list(&it.places) });
+        Self { places, ..self.with(rows, runs.map(Selection::List)) }
+    }
+
+    /// What is known of a stream, if it is a column whose pages have a value for each row.
+    fn searches_by_row<'a>(&self, stream: Stream<'a>) -> Option<&'a Searches> {
+        stream
+            .searches
+            .filter(|_| stream.numbers.has_pages() && (!stream.per_run || self.segment.runs().are_rows()))
+    }
+
+    /// A copy in memory that has the rows' values in a stream, and their places in it.
+    pub fn copied(&self, stream: Stream) -> Result<Option<(Arc<ColumnCopy>, &[u32])>> {
+        let Some(Places { excerpt, places }) = &self.places else { return Ok(None) };
+        let Some(searches) = self.searches_by_row(stream) else { return Ok(None) };
+        let copy = excerpt.copy_of(searches.key, (stream.file, stream.numbers), &self.rows)?;
+        Ok(copy.map(|copy| (copy, &places[..])))
+    }
+
+    /// The rows that have one of these values, by the stream's index of busy values or else by `search_pages`.
+    pub fn having(
+        &self,
+        stream: Stream,
+        values: impl Iterator<Item = i64> + Clone,
+        search_pages: impl FnOnce() -> Result<Self>,
+    ) -> Result<Self> {
+        let Some(searches) = self.searches_by_row(stream).filter(|_| self.places.is_none()) else {
+            return search_pages();
+        };
+        if let Some((rows, places)) = searches.busy_rows.search(&self.rows, values.clone()) {
+            return Ok(Self { places: Some(places), ..self.with(Selection::List(rows), None) });
+        }
+        let found = search_pages()?;
+        searches.busy_rows.note_search(
+            (stream.file, stream.numbers),
+            (&self.rows, found.rows.len()),
+            values,
+        )?;
+        Ok(found)
+    }
+
+    /// A stream's values `at` the places that [`Self::keeping`] names.
+    pub fn read<T>(
+        &self,
+        stream: Stream,
+        at: &Selection,
+        convert: impl Fn(i64) -> T + Copy,
+    ) -> Result<(Vec<T>, Option<NullBuffer>)> {
+        let mut values = Decoded::with_capacity(at.len());
+        match self.copied(stream)? {
+            Some((copy, places)) => copy.read(places, &mut values, convert),
+            None => {
+                stream.numbers.read_with_bits(stream.file, (at, self.bits_of(at)), &mut values, convert)?
+            }
+        }
+        Ok(values.finish())
     }
 
     /// Appends the label of each row.
@@ -53,52 +190,52 @@ impl Piece {
             Selection::Ranges(ranges) => {
                 ranges.iter().for_each(|rows| out.resize(out.len() + rows.len(), label_of(rows.start)));
             }
+            Selection::List(rows) if rows.len() > 16 * labels.len() => {
+                let before = out.len();
+                for &(end, label) in labels.iter() {
+                    out.resize(before + rows.partition_point(|&row| row < end), label);
+                }
+            }
             Selection::List(rows) => out.extend(rows.iter().map(|&row| label_of(row))),
         }
     }
 
-    /// Where in the column's streams the value of each row lies.
-    pub fn values_of(&self, column: &Column) -> Result<Cow<'_, Selection>> {
-        if column.per_run { self.run_of_each() } else { Ok(Cow::Borrowed(&self.rows)) }
+    /// Where in a column's streams the value of each row lies.
+    pub fn values_of(&self, per_run: bool) -> Result<Cow<'_, Selection>> {
+        if per_run { self.run_of_each() } else { Ok(Cow::Borrowed(&self.rows)) }
     }
 
-    /// The stream of a narrow column, with [`Self::values_of`] it.
-    pub fn numbers_of(&self, column: usize) -> Result<(&Numbers, Cow<'_, Selection>)> {
-        let column = self.segment.column(column)?;
-        Ok((column.encoding.narrow()?, self.values_of(column)?))
-    }
-
-    /// The same for the positions.
-    pub fn positions(&self) -> Result<(&Numbers, Cow<'_, Selection>)> {
-        Ok((self.segment.runs().positions(), self.run_of_each()?))
-    }
-
-    /// The rows whose number in `stream` passes `test`. The stream has one for each run, or else for each row.
+    /// The rows whose number in `stream` passes `test`.
     pub fn passing(
         &self,
-        (stream, per_run): (&Numbers, bool),
+        stream: Stream,
         test: impl Fn(i64) -> bool + Copy,
         null_passes: bool,
     ) -> Result<Self> {
-        let passing = |at: &Selection| -> Result<Vec<u32>> {
-            let mut passes = Decoded::with_capacity(at.len());
-            stream.read(self.segment.contents(), at, &mut passes, test)?;
-            let (mut passes, nulls) = passes.finish();
-            if let Some(nulls) = nulls {
-                (!nulls.inner()).set_indices().for_each(|offset| passes[offset] = null_passes);
+        self.keeping(stream.per_run, &|at| {
+            let (passes, nulls) = self.read(stream, at, test)?;
+            let mut words = words_of(&passes);
+            let valid = nulls.map_or(Vec::new(), |nulls| nulls.inner().bit_chunks().iter_padded().collect());
+            for (word, valid) in words.iter_mut().zip(valid) {
+                *word = if null_passes { *word | !valid } else { *word & valid };
             }
-            Ok(offsets_where(&passes))
-        };
+            words[passes.len() / 64] &= (1 << (passes.len() % 64)) - 1;
+            Ok(words)
+        })
+    }
+
+    /// The rows that `passing` keeps. It is given places in a stream, and gives a bit for each.
+    pub fn keeping(&self, per_run: bool, passing: &dyn Fn(&Selection) -> Result<Vec<u64>>) -> Result<Self> {
         if !per_run || self.segment.runs().are_rows() {
-            return Ok(self.pick(&passing(&self.rows)?));
+            return Ok(self.keep(&passing(&self.rows)?));
         }
         let Selection::Ranges(ranges) = &self.rows else {
             let mut listed = self.clone();
             listed.look_up_runs()?;
-            return Ok(listed.pick(&passing(listed.run_of_each()?.as_ref())?));
+            return Ok(listed.keep(&passing(listed.run_of_each()?.as_ref())?));
         };
         let (runs, ranges) = self.cut(ranges)?;
-        let kept = passing(&runs)?;
+        let kept = set_bits(&passing(&runs)?);
         if kept.len() == ranges.len() {
             return Ok(self.clone());
         }
@@ -111,7 +248,8 @@ impl Piece {
         let index = self.segment.runs();
         let mut follow_keys = !index.are_rows();
         for &column in columns {
-            follow_keys &= self.segment.column(column)?.per_run;
+            follow_keys &=
+                self.segment.derived(column).is_none() && self.segment.column(column)?.column.per_run;
         }
         let rejoins_keys = columns.is_empty() && index.splits_keys();
         if !follow_keys && !rejoins_keys {
@@ -180,7 +318,14 @@ impl Piece {
     }
 
     fn with(&self, rows: Selection, runs: Option<Selection>) -> Self {
-        Self { segment: self.segment.clone(), rows, runs, labels: self.labels.clone() }
+        Self {
+            segment: self.segment.clone(),
+            rows,
+            runs,
+            labels: self.labels.clone(),
+            places: None,
+            bits: None,
+        }
     }
 }
 
@@ -189,52 +334,4 @@ fn mark_changes(values: &[u32], changes: &mut [bool]) {
     *first = true;
     let pairs = values.iter().zip(&values[1..]);
     changes.iter_mut().zip(pairs).for_each(|(changes, (before, value))| *changes |= before != value);
-}
-
-/// Goes by words of 64 tests, so that those which fail cost next to nothing.
-fn offsets_where(tests: &[bool]) -> Vec<u32> {
-    // Gathers the low bit of each byte in the top byte.
-    const GATHER: u64 = 0x0102_0408_1020_4080;
-    let bits = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(GATHER) >> 56;
-    let (words, rest) = bytemuck::cast_slice::<bool, u8>(tests).as_chunks::<64>();
-    let words =
-        words.iter().map(|word| word.as_chunks().0.iter().rfold(0, |all, eight| all << 8 | bits(eight)));
-    let words: Vec<u64> =
-        words.chain([rest.iter().rfold(0, |all, &bit| all << 1 | u64::from(bit))]).collect();
-    set_bits(&words)
-}
-
-/// For each byte, the places of its set bits.
-static PLACES: [[u8; 8]; 256] = {
-    let (mut places, mut at) = ([[0; 8]; 256], 0);
-    while at < 256 * 8 {
-        let (byte, bit): (usize, usize) = (at / 8, at % 8);
-        if byte >> bit & 1 == 1 {
-            places[byte][(byte & ((1 << bit) - 1)).count_ones() as usize] = bit as u8;
-        }
-        at += 1;
-    }
-    places
-};
-
-/// The offset of each set bit. Each byte writes eight, and the next overwrites the excess, so no branch depends on it.
-pub(super) fn set_bits(words: &[u64]) -> Vec<u32> {
-    vectorized(
-        #[inline(always)]
-        || {
-            let mut offsets = vec![0; words.iter().fold(8, |count, word| count + word.count_ones() as usize)];
-            let mut len = 0;
-            for (at, word) in words.iter().enumerate().filter(|(_, word)| **word != 0) {
-                for (nth, byte) in word.to_le_bytes().into_iter().enumerate() {
-                    let first = (64 * at + 8 * nth) as u32;
-                    for (offset, place) in offsets[len..len + 8].iter_mut().zip(PLACES[usize::from(byte)]) {
-                        *offset = first + u32::from(place);
-                    }
-                    len += byte.count_ones() as usize;
-                }
-            }
-            offsets.truncate(len);
-            offsets
-        },
-    )
 }

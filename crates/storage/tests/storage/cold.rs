@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use ballpark_storage::*;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::resource::{UsageWho, getrusage};
@@ -155,8 +155,8 @@ fn a_reader_is_told_when_it_waits_and_can_be_stopped() {
     let fetch =
         |stop: &dyn Fn() -> _| prefetch(vec![(projected(), vec![0..ROWS / 2, ROWS / 2..ROWS])], true, stop);
 
-    let cancel = || if waits.get() < 2 { Ok(()) } else { Err(Error::transient("cancelled", "")) };
-    let bytes = cold.brought_in_by(|| assert_eq!(fetch(&cancel).unwrap_err().code, "cancelled"));
+    let cancel = || if waits.get() < 2 { Ok(()) } else { Err(Error::transient(Code::Cancelled, "")) };
+    let bytes = cold.brought_in_by(|| assert_eq!(fetch(&cancel).unwrap_err().code.as_str(), "cancelled"));
     assert!(bytes < 1 << 20 && !projected().is_resident());
 
     fetch(&|| Ok(())).unwrap();

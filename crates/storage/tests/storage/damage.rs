@@ -44,7 +44,7 @@ fn damage_is_noticed_by_the_read_that_meets_it() {
             match read_everything(file, table.schema_ref()) {
                 Ok(read) => assert_eq!(read, expected),
                 Err(error) => {
-                    assert!(error.is_transient() && error.code == "corrupt", "{error}");
+                    assert!(error.is_transient() && error.code.as_str() == "corrupt", "{error}");
                     refused += 1;
                 }
             }

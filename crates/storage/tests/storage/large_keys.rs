@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use arrow::array::*;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_storage::*;
 use rand::prelude::*;
 
@@ -172,12 +172,14 @@ fn a_census_stops_with_its_task_and_later_tasks_carry_it_on() {
         let steps = Cell::new(0);
         let stop = || match steps.replace(steps.get() + 1) {
             ..8 => Ok(()),
-            _ => Err(Error::transient("cancelled", "")),
+            _ => Err(Error::transient(Code::Cancelled, "")),
         };
         large_keys_unless(&segments, &stop)
     };
     let mut tasks: Vec<_> = (0..50).map(brief_task).collect();
-    assert!(tasks[..10].iter().all(|task| task.as_ref().is_err_and(|error| error.code == "cancelled")));
+    assert!(
+        tasks[..10].iter().all(|task| task.as_ref().is_err_and(|error| error.code.as_str() == "cancelled"))
+    );
     assert_is_of_raced(tasks.pop().unwrap().unwrap());
 }
 

@@ -238,3 +238,23 @@ fn rows_with_no_key_are_dealt_over_their_own_partition() {
     let strays = crate::tables::table(vec![integers(0..100)]);
     assert!(build_segments(&[strays], Layout { partition: Some(5), ..KEYED }, &[]).is_err());
 }
+
+#[test]
+fn a_page_of_texts_that_is_too_large_to_copy_at_once_reads_back_in_ranges_and_in_single_rows() {
+    let text = |row: usize| match row % 5 {
+        0 => None,
+        1 => Some(String::new()),
+        2 => Some(format!("short {row}")),
+        3 => Some(format!("{row} é").repeat(9000)),
+        _ => Some(format!("{row} e").repeat(if row == 704 { 2_000_000 } else { 9000 })),
+    };
+    let texts = StringViewArray::from_iter((0..1100).map(text));
+    let segment = build(&table(vec![integers([0; 1100]), Arc::new(texts)]), KEYED, &[]).remove(0);
+    for (step, length) in [(1100, 1100), (100, 30), (7, 1)] {
+        let mut rows = Rows::new();
+        let starts = (0..1100).step_by(step);
+        rows.push_labelled(&segment, &Vec::from_iter(starts.map(|start| (start..start + length, 0))));
+        let wanted = StringViewArray::from_iter(ids(&rows).values().iter().map(|&id| text(id as usize)));
+        assert!(rows.read(2, &DataType::Utf8View).unwrap().as_string_view() == &wanted);
+    }
+}

@@ -29,6 +29,25 @@ fn kept_segments_and_the_identity_of_the_disk_outlive_the_process() {
 }
 
 #[test]
+fn a_copy_is_fresh_only_for_the_process_that_wrote_it_and_until_it_is_touched() {
+    let (dir, (id, bytes)) = (tempfile::tempdir().unwrap(), segment());
+    let store = Store::open(dir.path()).unwrap();
+    assert!(!store.is_fresh(id));
+    store.put(id, &bytes).unwrap();
+    assert!(store.is_fresh(id) && !Store::open(dir.path()).unwrap().is_fresh(id));
+
+    let file =
+        fs::File::options().write(true).open(dir.path().join(format!("segments/{id}.segment"))).unwrap();
+    let written = file.metadata().unwrap().modified().unwrap();
+    // The file system's clock is coarse.
+    while file.metadata().unwrap().modified().unwrap() < written + Duration::from_millis(50) {
+        file.write_all_at(b"rot", 0).unwrap();
+    }
+    file.set_modified(written).unwrap();
+    assert!(!store.is_fresh(id));
+}
+
+#[test]
 fn a_cache_keeps_what_was_used_last_and_leaves_other_files_alone() {
     let dir = tempfile::tempdir().unwrap();
     let open = || Cache::open(dir.path(), 512 << 10).unwrap();
@@ -96,7 +115,7 @@ fn damaged_and_misnamed_segments_are_not_taken_in() {
     let mut damaged = bytes.to_vec();
     damaged[100] ^= 1;
     for bad in [damaged.into(), segment().1] {
-        assert_eq!(store.put(id, &bad).unwrap_err().code, "corrupt");
+        assert_eq!(store.put(id, &bad).unwrap_err().code.as_str(), "corrupt");
     }
     assert!(store.get(id).unwrap().is_none());
 }
@@ -114,7 +133,7 @@ fn a_file_that_is_cut_short_under_its_readers_gives_right_rows_or_an_error() {
         let read_until_refused = || loop {
             match rows.positions().and_then(|positions| rows.read(0, &DataType::Int64).map(|_| positions)) {
                 Ok(positions) => assert!(positions == sound),
-                Err(error) => return assert_eq!(error.code, "corrupt"),
+                Err(error) => return assert_eq!(error.code.as_str(), "corrupt"),
             }
         };
         std::thread::scope(|scope| {

@@ -39,7 +39,7 @@ pub fn build(rows: &RecordBatch, layout: Layout, earlier: &[Arc<Segment>]) -> Ve
 
 pub fn all_rows(segments: &[Arc<Segment>]) -> Rows {
     let mut rows = Rows::new();
-    segments.iter().for_each(|segment| rows.push(segment, 0..segment.info().rows as u32));
+    segments.iter().for_each(|segment| rows.push(segment, 0..segment.info().stored_rows as u32));
     rows
 }
 

@@ -1,6 +1,7 @@
 //! `ballpark load`: files, folders, buckets and tables, as a single atomic load. `ballpark sync` repeats it for what is new.
 
 mod filtered;
+mod follow;
 mod note;
 mod parts;
 mod sync;
@@ -10,14 +11,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
-use arrow_schema::{Schema, SchemaRef};
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::Provenance;
 use ballpark_cluster::Replacing;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_lake::{
-    Depth, File, Findings, Listing, NO_ROWS, SAMPLE_IN_DOUBT, Survey, UNFORESEEN, canonical, is_remote,
+    Depth, File, Findings, Format, Listing, OPERATION_COLUMN, SOURCE_PREFIX, Survey, canonical, is_remote,
 };
 use ballpark_sql::{column_type_name, quoted};
+use ballpark_storage::{find_column, key_names};
 use futures::TryStreamExt;
 use tokio::task::spawn_blocking;
 
@@ -25,7 +27,7 @@ pub use self::sync::{SyncOptions, sync};
 use super::connection::Client;
 use super::digits::thousands;
 use super::update::Query;
-use super::upload::Loaded;
+use super::upload::{Loaded, UpsertOptions};
 use crate::client::printable_lines;
 
 /// Longer names are not lined up.
@@ -44,6 +46,21 @@ pub struct Target {
     /// For a new table: conditions on this date or timestamp skip whole files
     #[arg(long, value_name = "COLUMN")]
     time_column: Option<String>,
+    /// For a new table: no two rows may have the same values here, and none may be NULL. The first is the shard key, unless you name one
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
+    primary_key: Vec<String>,
+    /// Replace the rows that have the same primary keys. Of several with one key, the last counts
+    #[arg(long)]
+    upsert: bool,
+    /// Upsert, but never replace or delete a row that has a higher value here, nor bring back one that was deleted at a higher
+    #[arg(long, value_name = "COLUMN")]
+    version_column: Option<String>,
+    /// Upsert, but delete the keys of the rows that have d or delete here. The others have c, i, r, u, insert or update
+    #[arg(long, value_name = "COLUMN")]
+    operation_column: Option<String>,
+    /// Debezium's deletions have their whole rows, so none is refused for a key or a version that may be a placeholder
+    #[arg(long)]
+    whole_deletions: bool,
     /// After so many MiB of files, make sure that an interruption will not lose them [default: 8 GiB, or 1 GiB for each worker that reads]
     #[arg(long, value_name = "MIB", value_parser = 1..=1 << 30)]
     checkpoint_every: Option<i64>,
@@ -94,11 +111,17 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
     listing.notes.iter().for_each(|note| say(note));
     if listing.files.is_empty() && !listing.is_table() {
         return Err(Error::user(
-            "bad_file",
+            Code::BadFile,
             format!("{} has no files to load", target.sources.join(" and ")),
         ));
     }
     let replacing = replace_where.map(Replacing::Where).or(replace.then_some(Replacing::All));
+    if replacing.is_some() && target.upsert().is_some() {
+        return Err(Error::user(
+            Code::BadRequest,
+            "a load either replaces rows by their keys, or by --replace or --replace-where",
+        ));
+    }
     let job = Job {
         client,
         files: listing.files.clone(),
@@ -117,6 +140,23 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
 }
 
 impl Target {
+    /// `None` for a load that only adds rows.
+    fn upsert(&self) -> Option<UpsertOptions> {
+        let is_of_debezium = self.reading.format == Some(Format::Debezium);
+        let of_debezium = is_of_debezium.then(|| OPERATION_COLUMN.into());
+        let (version_column, operation_column) =
+            (self.version_column.clone(), of_debezium.or(self.operation_column.clone()));
+        let upsert = self.upsert || version_column.is_some() || operation_column.is_some();
+        upsert.then_some(UpsertOptions {
+            upsert,
+            version_column,
+            operation_column,
+            whole_deletions: self.whole_deletions,
+            compares_deletions: is_of_debezium,
+            mirrors: false,
+        })
+    }
+
     async fn list(&self) -> Result<Arc<Listing>> {
         let (sources, options) = (self.sources.clone(), self.reading.clone());
         spawn_blocking(move || ballpark_lake::list(&sources, &options))
@@ -191,28 +231,28 @@ impl Job<'_> {
         let id = id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         // A value that does not fit comes with its own advice, so for that all is read twice only when it is at hand.
         let may_look_again = self.files.iter().all(|file| !is_remote(&file.place));
-        // Adding columns rewrites the table, so they had better be of the right types.
+        // A column's type cannot be changed once it is added, so it had better be right.
         let depth =
             if self.target.reading.merge_schema && may_look_again { Depth::Whole } else { Depth::Sample };
         let survey = self.survey(depth).await?;
         let outcome = match self.load(&survey, &id).await {
             Err(error)
-                if error.code == SAMPLE_IN_DOUBT
-                    || error.code == UNFORESEEN && may_look_again && depth == Depth::Sample =>
+                if error.code == Code::SampleInDoubt
+                    || error.code == Code::UnforeseenValue && may_look_again && depth == Depth::Sample =>
             {
                 (self.say)("The first rows were not like the rest, so all are being looked at.");
                 self.load(&self.survey(Depth::Whole).await?, &id).await
             }
             outcome => outcome,
         };
-        let Loaded { rows, repeated, .. } = outcome.map_err(|error| match error.code.as_str() {
-            "load_id_reused" if is_compared => {
+        let Loaded { rows, repeated, .. } = outcome.map_err(|error| match error.code {
+            Code::LoadIdReused if is_compared => {
                 let message = format!(
                     "the files have changed since, and have other rows, so nothing was loaded; take the first ones back with \
                      `ballpark undo` and run this again, or to add all these to them, first DROP TABLE {}",
                     quoted(&self.note_name())
                 );
-                Error::user("source_changed", message)
+                Error::user(Code::SourceChanged, message)
             }
             _ => error,
         })?;
@@ -231,7 +271,10 @@ impl Job<'_> {
 
     /// Settles the columns, and says what was chosen.
     async fn survey(&self, depth: Depth) -> Result<Survey> {
-        let options = self.target.reading.clone();
+        let source_field =
+            self.target.version_column.as_ref().and_then(|name| name.strip_prefix(SOURCE_PREFIX));
+        let mut options = self.target.reading.clone();
+        options.source_field = source_field.map(String::from);
         // A job that is run again is compared by the columns that it had, even those that it is now told to skip.
         if let Some(id) = &self.load_id
             && let Some(then) = self.client.sources(&self.target.table, Some(id)).await?.columns_then
@@ -253,6 +296,14 @@ impl Job<'_> {
         mut options: ballpark_lake::Options,
         depth: Depth,
     ) -> Result<Survey> {
+        options.primary_key =
+            table.as_ref().map_or(self.target.primary_key.clone(), |table| key_names(table));
+        let operations = self.target.upsert().and_then(|it| it.operation_column);
+        (options.operation_column, options.whole_deletions) =
+            (operations.clone(), self.target.whole_deletions);
+        options.version_column.clone_from(&self.target.version_column);
+        let expected =
+            table.clone().map(|table| operations.iter().fold(table, |it, name| with_text_column(&it, name)));
         let had = self.client.sources(&self.target.table, None).await?.provenance;
         if self.replacing.is_none() {
             options.earlier_files = had.files.keys().cloned().collect();
@@ -265,14 +316,14 @@ impl Job<'_> {
         let replaces_all = matches!(self.replacing, Some(Replacing::All));
         let mut earlier = if replaces_all { earlier.of_types() } else { earlier };
         let survey_after = async |earlier: Findings| {
-            let (listing, files, schema) = (self.listing.clone(), self.files.clone(), table.clone());
+            let (listing, files, schema) = (self.listing.clone(), self.files.clone(), expected.clone());
             let mut options = options.clone();
             options.earlier = earlier;
             let survey = move || ballpark_lake::survey(&listing, &files, &options, schema.as_ref(), depth);
             spawn_blocking(survey).await.map_err(Error::bug)?
         };
         let (mut survey, mut filled) = (survey_after(earlier.clone()).await, Vec::new());
-        if survey.as_ref().is_err_and(|error| error.code == "bad_value") {
+        if survey.as_ref().is_err_and(|error| error.code == Code::BadValue) {
             for name in columns.fields().iter().map(|it| it.name()).filter(|it| earlier.is_untyped(it)) {
                 if self
                     .has_row_where(&format!(r"regexp_matches({}, '[\pL\pN]')", quoted(name)))
@@ -290,7 +341,10 @@ impl Job<'_> {
         let mut survey = survey?;
         filled.iter().for_each(|name| survey.findings.settle(name));
         if survey.lacks_types && self.files_seen.is_some() {
-            return Err(Error::user(NO_ROWS, "the files have no rows to show the types of their columns"));
+            return Err(Error::user(
+                Code::NoRows,
+                "the files have no rows to show the types of their columns",
+            ));
         }
         let displaces = replaces_all || self.files.iter().any(|file| had.files.contains_key(file.name()));
         survey.findings =
@@ -330,7 +384,7 @@ impl Job<'_> {
         match self.has_row_where(&padded.join(" OR ")).await {
             Ok(false) => Ok(()),
             Ok(true) => Err(Error::user(
-                "bad_value",
+                Code::BadValue,
                 format!(
                     "the file has spaces around its fields, and so have texts in {table}, which trimmed ones would not equal; {ADVICE}"
                 ),
@@ -356,6 +410,13 @@ impl Job<'_> {
         self.require_unseen_rows(reading).await?;
         self.send(reading, &files, id, adds_columns).await
     }
+}
+
+/// The columns, and a text of this name unless they have one.
+fn with_text_column(columns: &SchemaRef, name: &str) -> SchemaRef {
+    let added =
+        find_column(columns, name).is_none().then(|| Arc::new(Field::new(name, DataType::Utf8View, true)));
+    Schema::new(Vec::from_iter(columns.fields().iter().cloned().chain(added))).into()
 }
 
 pub async fn undo(client: &Client, table: &str, load_id: &str) -> Result<()> {

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use arrow_schema::Schema;
 use ballpark_catalog::staging_name;
-use ballpark_cluster::{OUTSIDE_RANGE, Publish, Replacing};
-use ballpark_error::{Error, Result};
+use ballpark_cluster::{Publish, Replacing};
+use ballpark_error::{Code, Error, Result};
 use ballpark_lake::{File, Reading, is_remote};
 use ballpark_server::ImportRequest;
 use ballpark_sql::quoted;
-use ballpark_storage::with_local_times;
+use ballpark_storage::{with_local_times, with_primary_key};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
@@ -63,6 +64,9 @@ impl Job<'_> {
             }
             false => json!([absolute, reading, self.load_id, shard_key, time_column]),
         };
+        if !self.target.primary_key.is_empty() {
+            command = json!([command, self.target.primary_key]);
+        }
         // A pipe has the same name whatever comes through it, so only the condition tells such commands apart.
         if let Some(Replacing::Where(condition)) = &self.replacing
             && self.listing.files.iter().any(|file| file.copy_of.is_some())
@@ -81,11 +85,14 @@ impl Job<'_> {
         adds_columns: bool,
     ) -> Result<Loaded> {
         let sources = self.client.sources(&self.target.table, Some(id)).await?;
-        let workers_read =
-            !self.files.is_empty() && self.files.iter().all(|file| sources.allowed.allow(&file.place));
+        // The order of an upsert's rows counts, so they all pass through here, in one part.
+        let upsert = self.target.upsert();
+        let workers_read = upsert.is_none()
+            && !self.files.is_empty()
+            && self.files.iter().all(|file| sources.allowed.allow(&file.place));
         if workers_read {
             (self.say)("The workers read the files themselves.");
-        } else if self.files.iter().any(|file| is_remote(&file.place)) {
+        } else if upsert.is_none() && self.files.iter().any(|file| is_remote(&file.place)) {
             (self.say)(
                 "The rows pass through this machine. The workers would read them faster, if an admin gave --allow-source.",
             );
@@ -100,7 +107,8 @@ impl Job<'_> {
         let is_one_part = bytes(&self.files) <= part_bytes
             && (!workers_read || File::in_groups(&self.files, u64::MAX).len() <= 1);
         // A repeat stores nothing, so it has nothing to resume.
-        let is_whole = self.replacing.is_none() && !adds_columns && (sources.has_load || is_one_part);
+        let is_whole = self.replacing.is_none()
+            && (upsert.is_some() || !adds_columns && (sources.has_load || is_one_part));
         // A file that is named twice would be taken for one that had been loaded already.
         let part_bytes =
             if File::versions(&self.files).len() < self.files.len() { u64::MAX } else { part_bytes };
@@ -120,6 +128,8 @@ impl Job<'_> {
             since: Some(sources.snapshot),
             shard_key: self.target.shard_key.clone(),
             time_column: self.target.time_column.clone(),
+            primary_key: self.target.primary_key.clone(),
+            upsert,
             load_id: Some(id.into()),
             new_files_only: self.files_seen.is_some(),
             files_seen: self.files_seen,
@@ -168,10 +178,8 @@ impl Courier<'_> {
 
         // The findings are part of a version, so parts that were read in another notation are given up too.
         let mut staged = client.sources(&name, None).await?.provenance;
-        if client
-            .schema(&name)
-            .await?
-            .is_some_and(|schema| with_local_times(&schema) != with_local_times(&self.reading.schema()))
+        let stored = |schema: &Schema| with_local_times(&with_primary_key(schema, &[]));
+        if client.schema(&name).await?.is_some_and(|schema| stored(&schema) != stored(&self.reading.schema()))
             || staged.files.iter().any(|(file, version)| wanted.get(file) != Some(version))
         {
             discard().await?;
@@ -233,11 +241,14 @@ impl Courier<'_> {
         match outcome.await {
             // Another command has put the same rows in, so these are spare.
             Ok(loaded) if loaded.repeated => discard().await.map(|()| loaded),
-            Err(error) if ["load_id_reused", OUTSIDE_RANGE].contains(&error.code.as_str()) => {
+            Err(error)
+                if [Code::LoadIdReused, Code::DuplicateKey, Code::NullKey, Code::OutsideRange]
+                    .contains(&error.code) =>
+            {
                 discard().await.and(Err(error))
             }
             // The other command has published the staging table, or given it up.
-            Err(error) if error.code == "unknown_table" => Err(run_twice().during(error)),
+            Err(error) if error.code == Code::UnknownTable => Err(run_twice().during(error)),
             Err(error) if client.schema(&name).await.is_ok_and(|schema| schema.is_some()) => {
                 let advice =
                     format!("Run the same command to resume, or give up with DROP TABLE {}", quoted(&name));
@@ -253,7 +264,7 @@ impl Courier<'_> {
     async fn send(&self, load: &Load, files: &[File]) -> Result<Loaded> {
         let (client, start) = (self.job.client, self.bar.position());
         if self.workers_read {
-            let request = ImportRequest { files: files.into(), reading: self.reading.clone() };
+            let request = ImportRequest { files: files.into(), reading: self.reading.clone(), sources: None };
             let loaded = client.import(load, &request, |bytes| self.bar.set_position(start + bytes)).await?;
             self.bar.set_position(start + bytes(files));
             return Ok(loaded);
@@ -279,7 +290,7 @@ impl Courier<'_> {
 }
 
 fn run_twice() -> Error {
-    Error::user("table_changed", "the same command was run twice at once; see if the other finished")
+    Error::user(Code::TableChanged, "the same command was run twice at once; see if the other finished")
 }
 
 /// Of a pattern, only the folders before it can be followed. The file itself may be a pipe, and so is not.

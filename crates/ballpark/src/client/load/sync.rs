@@ -6,21 +6,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::Provenance;
 use ballpark_cluster::Replacing;
-use ballpark_error::{Error, Result};
-use ballpark_lake::{File, Listing, NO_ROWS, Reading};
+use ballpark_error::{Code, Error, Result};
+use ballpark_lake::{File, Listing, Reading};
+use ballpark_server::Sources;
 use tokio::task::spawn_blocking;
 
 use super::filtered::Rechecked;
+use super::follow::follow_changes;
 use super::{Job, Target, recorded_files};
 use crate::client::connection::Client;
 use crate::client::printable_lines;
 
 /// How a load ends when another command, or a writer of the source, got there first.
-const OVERTAKEN: [&str; 3] = ["repeated_file", "table_changed", "source_changed"];
+const OVERTAKEN: [Code; 3] = [Code::RepeatedFile, Code::TableChanged, Code::SourceChanged];
 /// How a listing ends when the source cannot be read.
-const UNREADABLE: [&str; 2] = ["bad_file", "bad_store"];
+const UNREADABLE: [Code; 2] = [Code::BadFile, Code::BadStore];
 
 #[derive(clap::Args)]
 pub struct SyncOptions {
@@ -30,7 +31,7 @@ pub struct SyncOptions {
     // Keeps a table in step with a source whose files change or go (nothing was measured). Off because it
     // deletes rows, and reads the whole source again. Turn it on when the table is only a mirror of that
     // source. See journal/bugs/l13-sync-wipes-other-rows.md.
-    /// When a file is deleted or changed at the source, replace all the table's rows with the source's, in one step [default: refuse]
+    /// When a file is deleted or changed at the source, replace the table's rows with the source's, in one step. Given a primary key, only those that have changed in a Delta table are sent [default: refuse]
     #[arg(long)]
     follow_deletions: bool,
     #[command(flatten)]
@@ -40,7 +41,8 @@ pub struct SyncOptions {
 pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
     let mut rechecked = Rechecked::default();
     let pause = options.every.map(Duration::try_from_secs_f64).transpose();
-    let Some(pause) = pause.map_err(|_| Error::user("bad_request", "--every takes a number of seconds"))?
+    let Some(pause) =
+        pause.map_err(|_| Error::user(Code::BadRequest, "--every takes a number of seconds"))?
     else {
         let (loaded, listing) = look(client, &options.target).await?;
         if !catch_up(client, &options, &loaded, listing.clone(), &mut rechecked).await? {
@@ -71,16 +73,16 @@ pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
 /// Whether an error may be gone at the next look. A source that has never been listed is more likely misnamed, but one that
 /// `has_lapsed` since may be in the middle of a commit, or behind a gateway that is down.
 fn may_pass(error: &Error, has_lapsed: bool) -> bool {
-    let code = error.code.as_str();
+    let code = error.code;
     error.is_transient()
         || OVERTAKEN.contains(&code)
-        || code == NO_ROWS
+        || code == Code::NoRows
         || has_lapsed && UNREADABLE.contains(&code)
 }
 
 /// What the table has had, and what the source has. In this order, a file that another command has just loaded is never taken for one that is gone.
-async fn look(client: &Client, target: &Target) -> Result<(Arc<Provenance>, Arc<Listing>)> {
-    Ok((client.sources(&target.table, None).await?.provenance, target.list().await?))
+async fn look(client: &Client, target: &Target) -> Result<(Sources, Arc<Listing>)> {
+    Ok((client.sources(&target.table, None).await?, target.list().await?))
 }
 
 impl Job<'_> {
@@ -105,7 +107,7 @@ impl Job<'_> {
         let message = format!(
             "{table} has rows like those of these files, but no record of any file, so nothing was loaded; {advice}"
         );
-        Err(Error::user("other_source", message))
+        Err(Error::user(Code::OtherSource, message))
     }
 }
 
@@ -113,15 +115,15 @@ impl Job<'_> {
 async fn catch_up(
     client: &Client,
     SyncOptions { target, follow_deletions, .. }: &SyncOptions,
-    provenance: &Provenance,
+    had: &Sources,
     listing: Arc<Listing>,
     rechecked: &mut Rechecked,
 ) -> Result<bool> {
-    let loaded = recorded_files(provenance);
+    let loaded = recorded_files(&had.provenance);
     let present = File::versions(&listing.files);
     if present.len() < listing.files.len() || listing.files.iter().any(|file| file.copy_of.is_some()) {
         return Err(Error::user(
-            "bad_request",
+            Code::BadRequest,
             "sync takes folders, patterns or a table, which name each file once",
         ));
     }
@@ -131,7 +133,7 @@ async fn catch_up(
     // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
     if !stale.is_empty() && files.is_empty() && !listing.is_table() {
         // A writer that overwrites a folder empties it first.
-        let code = if *follow_deletions { "source_changed" } else { "source_deleted" };
+        let code = if *follow_deletions { Code::SourceChanged } else { Code::SourceDeleted };
         return Err(Error::user(code, "the source has no files at all; if that is right, DROP the table"));
     }
     let mut absent = stale.iter().filter(|(name, _)| !present.contains_key(*name));
@@ -146,7 +148,7 @@ async fn catch_up(
             "{} has {name}, which is not of this source, so nothing was loaded or deleted; {advice}",
             target.table
         );
-        return Err(Error::user("other_source", message));
+        return Err(Error::user(Code::OtherSource, message));
     }
     let stale = match stale.first() {
         Some((name, _)) if present.contains_key(*name) => Some((name.to_string(), "has changed")),
@@ -166,9 +168,19 @@ async fn catch_up(
                 let advice =
                     "give --follow-deletions to replace the table's rows with those that the source has now";
                 return Err(Error::user(
-                    "source_deleted",
+                    Code::SourceDeleted,
                     format!("{situation}, so nothing was loaded; {advice}"),
                 ));
+            }
+            if target.upsert().is_some() {
+                let advice = "a file of changes must stay as it was loaded";
+                return Err(Error::user(
+                    Code::SourceDeleted,
+                    format!("{situation}, so nothing was loaded; {advice}"),
+                ));
+            }
+            if follow_changes(client, target, &listing, had).await? {
+                return Ok(true);
             }
             println!("{}, so all its rows are being replaced.", printable_lines(&situation));
         }
@@ -188,7 +200,7 @@ async fn catch_up(
         load_id: None,
         replacing,
         allow_outside_range: false,
-        files_seen: Some(provenance.digest_of_files()),
+        files_seen: Some(had.provenance.digest_of_files()),
         is_first_sync: loaded.is_empty(),
         has_note: false.into(),
         has_former_key: false,
@@ -196,7 +208,7 @@ async fn catch_up(
     };
     match job.run().await {
         // These files are loaded along with the first that has rows.
-        Err(error) if error.code == NO_ROWS && !is_replacement => {
+        Err(error) if error.code == Code::NoRows && !is_replacement => {
             client.require_safe(&target.table).await.map(|()| false)
         }
         outcome => outcome.map(|()| true),

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::EtcdAccess;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_transport::{Credentials, Peers, Request, Router};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -133,14 +133,14 @@ impl MemberCommand {
         let _folder = occupy(&self.node.data_dir)?;
         let me = self.members.iter().position(|member| member.name == self.node.name);
         let me =
-            me.ok_or_else(|| Error::user("bad_settings", "--members must include this member's --name"))?;
+            me.ok_or_else(|| Error::user(Code::BadSettings, "--members must include this member's --name"))?;
         let listening = self.listen.parse().or(self
             .listen
             .trim_matches(['[', ']'])
             .parse()
             .map(|ip: IpAddr| (ip, self.members[me].port).into()));
         let listening =
-            listening.map_err(|error| Error::user("bad_settings", format!("--listen: {error}")))?;
+            listening.map_err(|error| Error::user(Code::BadSettings, format!("--listen: {error}")))?;
         let credentials = Credentials::load(self.node.credentials.join(CATALOG_FOLDER))?;
         // Found out now, and not after this member's data has been deleted.
         let program = Program::find(&self.etcd_program)?;
@@ -237,11 +237,11 @@ impl MemberCommand {
         running: &[String],
         standing: &Mutex<Standing>,
     ) -> Result<Vec<Member>> {
-        let failure = |error| Error::transient("catalog_unavailable", error);
+        let failure = |error| Error::transient(Code::CatalogUnavailable, error);
         let read_through_all = || join_all(running.iter().map(|member| answers_with_quorum(access, member)));
         let guide = read_through_all().await.iter().position(|&answered| answered);
         let guide =
-            guide.ok_or_else(|| Error::transient("catalog_unavailable", "the others have no quorum"))?;
+            guide.ok_or_else(|| Error::transient(Code::CatalogUnavailable, "the others have no quorum"))?;
         let mut guide = access.client(&running[guide]).await?;
         let url = self.members[me].peer_url();
         for old in guide.member_list().await.map_err(failure)?.members() {

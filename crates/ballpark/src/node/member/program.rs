@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use semver::Version;
 use tokio::time::timeout;
 
@@ -64,7 +64,7 @@ impl Program {
 
 pub fn cannot_run(program: &Path, why: impl std::fmt::Display) -> Error {
     let program = program.display();
-    Error::user("no_etcd", format!("cannot run {program}: {why}; install etcd (on Debian, etcd-server)"))
+    Error::user(Code::NoEtcd, format!("cannot run {program}: {why}; install etcd (on Debian, etcd-server)"))
 }
 
 /// A run whose log is read from its standard error, wherever the operator has the member's log go.
@@ -91,5 +91,5 @@ pub async fn check_settings(etcd: Command) -> Result<()> {
 
 pub fn refusal(why: &str) -> Error {
     let advice = "check etcd's release and its ETCD_ variables; this member's data has been kept";
-    Error::user("bad_settings", format!("etcd will not run as a catalog member: {why}; {advice}"))
+    Error::user(Code::BadSettings, format!("etcd will not run as a catalog member: {why}; {advice}"))
 }

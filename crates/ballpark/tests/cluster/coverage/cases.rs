@@ -20,6 +20,8 @@ use crate::projections::until_built;
 const TABLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/coverage.md");
 const CASES: &str = include_str!("cases.sql");
 const TABLES: &str = include_str!("tables.sql");
+/// A fixed layout has no orders by value, and those of narrow tables take more than the usual budget.
+const ORDERING: &str = "--layout auto --coordinator-flag=--projection-budget=2000";
 
 /// Thirty runs call an entry short at 6 misses, which one that covers 96% has 1 time in 1,000. There are hundreds of
 /// entries, and dealing and compaction differ from one cluster to the next, so the seeds do not fix the outcome.
@@ -55,6 +57,7 @@ fn the_coverage_table() -> Result<()> {
     report.must_be_honest()
 }
 
+#[derive(Clone)]
 pub struct Case {
     pub title: String,
     /// What its EXPLAIN must say.
@@ -63,6 +66,10 @@ pub struct Case {
     pub focus: Vec<String>,
     /// Its rounds are as large as the engine makes them.
     pub is_paced: bool,
+    /// It is judged only once it finds rows in an order by value.
+    pub is_ordered: bool,
+    /// The rule by which it stops, while it is looked at in fine rounds.
+    pub until: Option<String>,
     /// If it is nested, how many of its first columns are keys.
     pub keys: Option<usize>,
     /// The flags of a cluster of its own.
@@ -71,22 +78,35 @@ pub struct Case {
 }
 
 impl Case {
+    /// Whether it is of a join that the planner, left to itself, reads as joined columns wherever its key may be unique.
+    pub fn is_of_a_join_step(&self) -> bool {
+        ["cached", "narrowed by a join", "gathered"].contains(&self.shape.as_str())
+    }
+
     fn all() -> Vec<Self> {
         let case = |(heading, sql): (&str, &str)| {
-            let (heading, option) = heading.split_once("; ").unwrap_or((heading, ""));
+            let (heading, options) = heading.split_once("; ").unwrap_or((heading, ""));
+            let option = |name: &str| options.split("; ").find_map(|it| it.strip_prefix(name).map(str::trim));
             let (title, shape) = heading.split_once(": ").unwrap_or((heading, "sample"));
-            let focus = option.strip_prefix("focus ").unwrap_or_default();
             Self {
                 title: title.into(),
                 shape: shape.into(),
-                focus: focus.split_whitespace().map(String::from).collect(),
-                is_paced: option == "paced",
-                keys: option.strip_prefix("keys ").map(|keys| keys.parse().expect("a number of keys")),
-                cluster: option.strip_prefix("cluster ").map(String::from),
+                focus: option("focus").unwrap_or_default().split_whitespace().map(String::from).collect(),
+                is_paced: option("paced").is_some(),
+                is_ordered: option("ordered").is_some(),
+                until: option("until").map(String::from),
+                keys: option("keys").map(|keys| keys.parse().expect("a number of keys")),
+                cluster: option("cluster").map(String::from),
                 sql: sql.into(),
             }
         };
-        paragraphs(CASES).map(case).collect()
+        let with_twin = |case: Self| {
+            let title = format!("{}, with joined columns allowed", case.title);
+            let twin =
+                case.is_of_a_join_step().then(|| Self { title, shape: "join on".into(), ..case.clone() });
+            iter::once(case).chain(twin)
+        };
+        paragraphs(CASES).map(case).flat_map(with_twin).collect()
     }
 }
 
@@ -122,10 +142,14 @@ fn judge(
     // The slowest are at the end, and go first.
     let (waiting, reports) = (Mutex::new(cases.iter().enumerate().rev()), Mutex::new(BTreeMap::new()));
     on_threads(clusters.min(cases.len()), |_| {
-        let mut shared = Stage::new("")?;
+        let (mut shared, mut ordering) = (Stage::new("")?, None);
         for (at, case) in iter::from_fn(|| waiting.lock().next()) {
             let mut own = case.cluster.as_deref().map(Stage::new).transpose()?;
-            let trial = own.as_mut().unwrap_or(&mut shared).set(case);
+            ordering = match ordering.take() {
+                None if case.is_ordered => Some(Stage::new(ORDERING)?),
+                stage => stage.filter(|_| case.is_ordered),
+            };
+            let trial = own.as_mut().or(ordering.as_mut()).unwrap_or(&mut shared).set(case);
             let report = trial.and_then(|trial| verdict(&trial)).with_context(|| case.title.clone())?;
             reports.lock().insert(at, report);
         }
@@ -154,7 +178,9 @@ fn load(harness: &Harness, heading: &str, rows: &str) -> Result<()> {
     let (heading, loads) = heading.split_once(", ").unwrap_or((heading, "loads: 1"));
     let (table, flags) = heading.split_once(' ').unwrap_or((heading, ""));
     let (manner, count) = loads.split_once(": ").context("a number of loads")?;
-    let (rows, projection) = rows.split_once(";\n").map_or((rows, None), |(rows, sql)| (rows, Some(sql)));
+    let mut statements = rows.split(";\n");
+    let rows = statements.next().context("a query for the rows")?;
+    let (projections, corrections): (Vec<_>, _) = statements.partition(|sql| sql.starts_with("CREATE"));
     let export = |load: u32| harness.export("rows.parquet", &rows.replace("$load", &load.to_string()));
     let files = (0..count.parse()?).map(export).collect::<Result<Vec<_>>>()?;
     let load = |at: usize| harness.load_files(table, &files[at..=at], flags);
@@ -162,9 +188,10 @@ fn load(harness: &Harness, heading: &str, rows: &str) -> Result<()> {
         return on_threads(files.len(), load);
     }
     load(0)?;
-    if let Some(sql) = projection {
+    for sql in projections {
         harness.client().answer(sql)?;
     }
     (1..files.len()).try_for_each(load)?;
+    corrections.into_iter().try_for_each(|sql| harness.change(sql))?;
     until_built(harness)
 }

@@ -1,7 +1,8 @@
 -- Each paragraph is a case: its title, after a colon any words that its EXPLAIN must hold, and its query.
 -- Every aggregate column is judged on its own. After a semicolon may come "focus" with a column and its values, which
 -- are then all that is judged; or "cluster" with flags, for a case that needs a cluster of its own; or "paced", for one
--- whose rounds are left to the engine; or "keys", with how many of a nested query's first columns name its rows.
+-- whose rounds are left to the engine; or "keys", with how many of a nested query's first columns name its rows; or
+-- "ordered", for one that must find its rows in an order by value; or "until", with the rule by which it stops. Several of those are parted by semicolons.
 
 -- Ample evidence
 SELECT AVG(bell) AS mean, SUM(bell) AS total, SUM(price) / SUM(bell) AS ratio FROM skewed
@@ -286,16 +287,10 @@ SELECT s.g, COUNT(*) AS count, SUM(l.credit) AS total FROM spiky s LEFT JOIN lis
 -- An extreme value in a lookup that no row joins: cached
 SELECT s.g, AVG(t.odd_fee) AS mean FROM spiky s JOIN tariffs t ON t.tariff = s.tariff WHERE s.tariff <> 77 GROUP BY s.g
 
--- Sought lookup with one huge fee: sought
-SELECT AVG(a.odd_fee) AS mean FROM spiky s JOIN accounts a ON a.tariff = s.tariff % 5000
-
--- Sought lookup with one key of 300 rows: sought
-SELECT s.g, COUNT(*) AS count, SUM(a.fee) AS total FROM spiky s JOIN accounts a ON a.tariff = s.busy_tariff GROUP BY s.g
-
 -- Rows at the very end of a range that alone have 9 partners: cached
 SELECT f.g, AVG(f.amount * d.factor) AS mean FROM favoured f JOIN discounts d ON d.tariff = f.tariff WHERE f.g IS NOT NULL GROUP BY f.g
 
--- Rows at the very end of a range that alone have 9 partners, which are sought: sought
+-- Rows at the very end of a range that alone have 9 partners, which are partitioned: partitioned
 SELECT f.g, AVG(f.amount * r.factor) AS mean FROM favoured f JOIN rebates r ON r.account = f.account WHERE f.g IS NOT NULL GROUP BY f.g
 
 -- Gathered lookup: gathered
@@ -344,6 +339,12 @@ SELECT t.g % 4 AS kind, COUNT(*) AS count, SUM(b.cost) AS total FROM trips t LEF
 
 -- Shuffled join, outliers in short shard keys that share a join key with few partners: shuffled; cluster --partitions 1
 SELECT SUM(c.amount) AS total FROM convoys c JOIN bids b ON CASE WHEN b.id < 8 THEN -1 ELSE b.parcel END = c.parcel
+
+-- Shuffled join, right outliers that share a key with few partners, with no search: shuffled
+SELECT SUM(c.cost) AS total FROM trips t JOIN charters c ON c.depot = CASE WHEN t.id < 4 THEN -2 ELSE t.lane END
+
+-- Shuffled join, a right side that is read by keys and has a heavy tail, with no search: shuffled
+SELECT c.kind, COUNT(*) AS count, AVG(c.claim) AS "Pareto mean", SUM(t.amount * c.claim) AS total FROM trips t JOIN charters c ON c.parcel = t.depot GROUP BY c.kind
 
 -- Shuffled join, extremes that only an expression makes: shuffled
 SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) * b.cost) AS "EXP", SUM(s.price * s.quantity) AS product,
@@ -509,6 +510,12 @@ SELECT g, COUNT(*) AS count, SUM(claim) AS total FROM ledger WHERE claim > (SELE
 -- Rows above their own group's mean; keys 1
 SELECT g, COUNT(*) AS count, AVG(price) AS mean FROM ledger a WHERE price > (SELECT AVG(price) FROM ledger b WHERE b.alike = a.alike) GROUP BY g
 
+-- A quotient whose outliers are none of its columns': quotients
+SELECT g, AVG(cost / miles) AS mean, STDDEV_SAMP(cost / miles) AS spread, SUM(cost / miles) / SUM(fee) AS ratio FROM hauls GROUP BY g
+
+-- The mean alone of such a quotient: quotients
+SELECT g, AVG(cost / miles) AS mean FROM hauls GROUP BY g
+
 -- Correlations and regressions
 SELECT g, CORR(follower, bell) AS correlation, CORR(noise, bell) AS "of none", COVAR_POP(claim, bell) AS "Pareto covariance", REGR_SLOPE(follower, bell) AS slope,
   REGR_INTERCEPT(follower, bell) AS intercept FROM ledger GROUP BY g
@@ -523,6 +530,45 @@ SELECT SUM(CASE WHEN cover IS NULL THEN paid ELSE 0 END) AS uncovered, AVG(exces
 -- A projection that follows a trickle of unalike loads: from projection
 SELECT SUM(premium) AS total, AVG(premium + excess) AS mean, COUNT(*) AS count FROM renewals r JOIN policies p ON p.id = r.policy
 
+-- A dealt table, each of whose groups lies in one partition: dealt at random
+SELECT route, SUM(fare) AS total, AVG(fare - excess) AS margin, COUNT(*) AS count FROM crossings t JOIN policies p ON p.id = t.policy GROUP BY route
+
+-- Small loads and corrections that are unlike their table, and alone have some groups
+SELECT g, COUNT(*) AS count, SUM(price) AS total, AVG(claim) AS "Pareto mean", AVG(fare) AS "corrected mean" FROM trickled GROUP BY g
+
+-- A filter that only small loads pass
+SELECT COUNT(*) AS count, SUM(price) AS total, AVG(fare) AS mean FROM trickled WHERE g > 30
+
+-- Rows as squares, in thousands of Zipf groups: dealt at random
+SELECT lane, COUNT(*) AS count, AVG(bell) AS mean, AVG(price) AS "drifting mean", SUM(claim) AS "Pareto total" FROM routed GROUP BY lane
+
+-- Rows as squares, with errors and with values that are huge only for small groups: dealt at random
+SELECT lane, AVG(errors) AS "mean of errors", AVG(fee) AS mean FROM routed GROUP BY lane
+
+-- Rows as squares, where one group has most rows: dealt at random
+SELECT depot, SUM(bell) AS total, SUM(price) / SUM(bell) AS ratio FROM routed WHERE kind > 0 GROUP BY depot
+
+-- Rows as squares, in groups that each lie in one band of time: dealt at random
+SELECT batch, COUNT(*) AS count, AVG(price) AS mean FROM routed GROUP BY batch
+
+-- Rows as squares, and LIMIT 10 of 2,000 equal groups: dealt at random
+SELECT alike, AVG(bell) AS mean FROM routed GROUP BY alike ORDER BY mean DESC LIMIT 10
+
+-- Rows as squares, with a partner's columns: dealt at random
+SELECT lane, AVG(price - excess) AS margin, SUM(bell * cover) AS product FROM routed r JOIN policies p ON p.id = r.policy GROUP BY lane
+
+-- An order by value, under a filter for one corrected value: dealt at random; ordered
+SELECT kind, COUNT(*) AS count, AVG(price) AS mean, SUM(claim) AS "Pareto total", AVG(fee) AS fee FROM routed WHERE lane = 12 GROUP BY kind
+
+-- An order by value, under a list of busy and rare texts: dealt at random; ordered
+SELECT customer, COUNT(*) AS count, AVG(price) AS mean FROM routed WHERE customer IN ('c1', 'c2', 'c9', 'c40', 'c300', 'c2500') GROUP BY customer
+
+-- An order by value, focused by the analyst: dealt at random; ordered; focus lane 3 12 25 380
+SELECT lane, COUNT(*) AS count, AVG(price) AS mean, AVG(fee) AS fee FROM routed GROUP BY lane
+
+-- An order by value, paced and focused by the engine: dealt at random; ordered; paced
+SELECT lane, AVG(amount) AS mean, SUM(amount) AS total FROM freighted GROUP BY lane
+
 -- Paced, and usable after a small first round; paced
 SELECT AVG(amount) AS mean, SUM(amount) AS total FROM plenty
 
@@ -531,3 +577,75 @@ SELECT SUM(CASE WHEN g > 32 THEN amount ELSE 0 END) AS total FROM plenty
 
 -- Paced, with many groups; paced
 SELECT g, AVG(amount) AS mean FROM plenty GROUP BY g
+
+-- Paced, with thousands of groups; paced
+SELECT lane, AVG(amount) AS mean, COUNT(*) AS n FROM plenty GROUP BY lane
+
+-- Paced, and usable after a few strides of one run, in pairs; paced
+SELECT SUM(CASE WHEN g > 31 THEN amount ELSE 0 END) AS total, AVG(amount) AS mean FROM hauled
+
+-- Paced, and usable after a few strides of one run, with rows as squares; paced
+SELECT lane, AVG(amount) AS mean FROM hauled GROUP BY lane
+
+-- Paced, with large keys; paced
+SELECT g, AVG(amount) AS mean, SUM(amount) AS total FROM bulky GROUP BY g
+
+-- Sums over the means of 400 groups; keys 0
+SELECT AVG(price) AS "mean of lognormal means", AVG(claim) AS "of Pareto means", SUM(bell * n) AS "means times counts", AVG(LN(n)) AS "mean logarithm"
+FROM (SELECT alike, AVG(price) AS price, AVG(claim) AS claim, AVG(bell) AS bell, COUNT(*) AS n FROM ledger GROUP BY alike) t
+
+-- A mean of 300 means, where keys with many rows are cheaper; keys 0
+SELECT AVG(price) AS mean, AVG(bulk) AS share FROM (SELECT lane, AVG(price) AS price, AVG(is_bulk::INTEGER) AS bulk FROM journeys GROUP BY lane) t
+
+-- The total of a bid with uneven loads; keys 0
+SELECT SUM(b.loads * t.price) AS lognormal, SUM(b.loads * t.claim) AS "Pareto", SUM(b.loads * t.bell) AS normal
+FROM tender b JOIN (SELECT alike, AVG(price) AS price, AVG(claim) AS claim, AVG(bell) AS bell FROM ledger GROUP BY alike) t ON t.alike = b.alike
+
+-- An index on a fixed basket; keys 1
+SELECT half, SUM(b.bell * a.n) / SUM(a.bell * a.n) AS normal, SUM(b.price * a.n) / SUM(a.price * a.n) AS lognormal
+FROM (SELECT alike, AVG(bell) AS bell, AVG(price) AS price, COUNT(*) AS n FROM ledger WHERE day < '2026-01-01' GROUP BY 1) a
+JOIN tender USING (alike)
+JOIN (SELECT alike, month(day) > 6 AS half, AVG(bell) AS bell, AVG(price) AS price FROM ledger WHERE day >= '2026-01-01' GROUP BY 1, 2) b USING (alike) GROUP BY half
+
+-- Like for like, from one sample; keys 0
+SELECT SUM(n * a) / SUM(n * b) AS ratio, AVG(a - b) AS gap FROM (SELECT alike, COUNT(*) FILTER (WHERE g = 1) AS n,
+  AVG(bell) FILTER (WHERE g = 1) AS a, AVG(bell) FILTER (WHERE g > 1) AS b FROM ledger GROUP BY alike) t
+
+-- Concentration among groups of which many are unseen; keys 1
+SELECT half, SUM(n * n) / (SUM(n) * SUM(n)) AS "of counts", SUM(POWER(total, 2)) / POWER(SUM(total), 2) AS "of Pareto totals"
+FROM (SELECT alike < 20 AS half, customer % 400, COUNT(*) AS n, SUM(claim) AS total FROM ledger WHERE alike < 40 GROUP BY 1, 2) t GROUP BY half
+
+-- Squares of groups that are nearly all unseen; keys 0
+SELECT SUM(n * n) AS squares FROM (SELECT id // 40, COUNT(*) AS n FROM ledger WHERE id < 30000 GROUP BY 1) t
+
+-- Rows against the mean of their partition; keys 1
+SELECT g, AVG(relative) AS relative FROM (SELECT g, price / AVG(price) OVER (PARTITION BY alike, mode) AS relative FROM ledger ) t GROUP BY g
+
+-- Each key's first and last times: each shard key; keys 1
+SELECT g, AVG(EXTRACT(epoch FROM ended - began)) AS seconds, AVG(least * most) AS "least times most", AVG(most / least) AS "most over least"
+FROM (SELECT id, g, MIN(moment) FILTER (WHERE stage = 0) AS began, MAX(moment) FILTER (WHERE stage = 3) AS ended, MIN(price) AS least, MAX(price) AS most
+  FROM journeys GROUP BY 1, 2) t GROUP BY g
+
+-- Each key's last row: each shard key; keys 1
+SELECT stage, COUNT(*) AS count, AVG(price) AS mean, SUM(claim) AS "Pareto total"
+FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY moment DESC, serial) AS place FROM journeys ) t WHERE place = 1 GROUP BY stage
+
+-- Cohorts by each key's first day: for each (
+SELECT day(t.began) AS cohort, COUNT(*) AS count, AVG(o.cost * t.worst) AS mean
+FROM orders o JOIN (SELECT id, MIN(moment) AS began, MAX(claim) AS worst FROM journeys GROUP BY id) t ON t.id = o.id GROUP BY 1
+
+-- EXISTS and IN as values: one row for each
+SELECT g, AVG((EXISTS (SELECT 1 FROM items i WHERE i.id = o.id AND i.amount > 12))::INTEGER) AS share,
+  SUM(CASE WHEN o.id IN (SELECT id FROM journeys WHERE claim > 20) THEN cost END) AS total FROM orders o GROUP BY g
+
+-- A divisor of both signs that is never zero
+SELECT g, AVG(claim / price) AS mean FROM journeys GROUP BY g
+
+-- Stopping at the sign of a small difference; until sign
+SELECT AVG(bell) - 99 AS difference FROM skewed
+
+-- Stopping at the sign of a skewed difference; until sign
+SELECT AVG(price) - 1.75 AS difference FROM skewed
+
+-- Stopping at a width, where few rows make a total; until ±300
+SELECT COUNT(*) FILTER (WHERE u < 0.002) AS count, SUM(price) FILTER (WHERE u < 0.0005) AS total FROM skewed

@@ -1,6 +1,6 @@
 -- After the macros, each paragraph is a table: its name, the flags of its load and how many loads it takes, in turn or
 -- at once, then a DuckDB query for the rows of load number $load. Nothing here depends on DuckDB's random().
--- After a semicolon may come a projection, which is created after the first load.
+-- After semicolons may come a projection, which is created after the first load, and corrections, which follow the last.
 
 -- Macros
 CREATE MACRO uniform(i, salt) AS ((hash(hash(i * 101 + salt)) >> 11) + 0.5) / 9007199254740992.0::DOUBLE;
@@ -245,6 +245,11 @@ SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp
   IF(i % 1000 = 1, -1, pick(i, 14, 300000)) AS depot
 FROM range(310000) r(i)
 
+-- charters --shard-key id
+SELECT -1 - i AS id, IF(i < 150, -2, pick(i, 21, 1000)) AS depot, IF(i < 150, 2000, 1) * (1 + uniform(i, 22)) AS cost,
+  pick(i, 23, 100000) AS parcel, pareto(i, 24, 1.5) AS claim, IF(i % 3 = 0, 'spot', 'contract') AS kind
+FROM range(200000) r(i)
+
 -- convoys --shard-key id
 SELECT IF(i < 200, -1 - i, i // 16) AS id, IF(i < 200, -1, pick(i, 1, 30000000)) AS parcel, IF(i < 200, 1024, 1) * (1 + uniform(i, 2)) AS amount
 FROM range(1200000) r(i)
@@ -308,10 +313,46 @@ SELECT 9000 * $load + i AS id, 1200 * $load + pick(id, 1, 1200) AS policy, paret
 FROM range(IF($load % 2 = 0, 8192, 32)) r(i);
 CREATE PROJECTION renewed AS SELECT r.premium, p.g, p.excess FROM renewals r LEFT JOIN policies p ON p.id = r.policy
 
+-- crossings --shard-key route
+SELECT zipf(i // 9, 0, 40) AS route, pick(i // 9, 1, 55000) AS policy, route * exp(normal(i // 9, 2)) AS fare FROM range(400000) r(i);
+CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM crossings
+
+-- routed --shard-key id --time-column day, loads: 3
+SELECT id, DATE '2026-01-01' + (i // 20000)::INTEGER AS day, zipf(id, 0, 3000) AS lane, 'c' || zipf(id, 1, 3000) AS customer,
+  pick(id, 2, 2000) AS alike, IF(uniform(id, 3) < 0.7, 0, alike) AS depot, (i // 600)::INTEGER AS batch, pick(id, 4, 4) AS kind,
+  pick(id, 5, 50000) AS policy, (1 + i / 400000 + 5 * $load) * exp(normal(id, 6)) AS price, pareto(id, 7, 1.5) AS claim,
+  100 + 20 * normal(id, 8) AS bell, IF(uniform(id, 9) < 0.004, 1e6, 5) AS errors,
+  IF(lane < 8 OR uniform(id, 10) < 0.004, 500 + 1000 * uniform(id, 11), 1 + normal(id, 12) / 5) AS fee
+FROM (SELECT i, $load * 2000000 + i AS id FROM range([1200000, 20000, 300][$load + 1]) r(i));
+CREATE PROJECTION dealt_routes WITH (dealt = true) AS SELECT * FROM routed;
+UPDATE routed SET price = price + 50 WHERE lane = 12 AND id % 10 = 0;
+DELETE FROM routed WHERE lane = 3 AND price < 2 OR id BETWEEN 500000 AND 530000
+
+-- freighted --shard-key id
+SELECT i AS id, zipf(i, 0, 5000) AS lane, round(60 + 20 * pareto(i, 1, 3) + zipf(i, 0, 5000) % 7 * 20 * uniform(i, 2))::INTEGER AS amount
+FROM range(6000000) r(i);
+CREATE PROJECTION dealt_freight WITH (dealt = true) AS SELECT * FROM freighted
+
+-- trickled --shard-key id --time-column day, loads: 3
+SELECT id, DATE '2026-01-01' AS day, IF($load = 0, zipf(id, 0, 30), 25 + pick(id, 0, 15)) AS g,
+  pow(8, $load) * exp(normal(id, 1)) AS price, pareto(id, 2, 1.5) AS claim, IF($load > 0 AND i < 40, 1e4, 100 + normal(id, 3)) AS fare
+FROM (SELECT i, $load * 1000000 + i AS id FROM range([400000, 60000, 500][$load + 1]) r(i));
+UPDATE trickled SET fare = fare + 3000 WHERE id % 1000 = 7;
+DELETE FROM trickled WHERE id BETWEEN 1020000 AND 1030000
+
+-- hauled
+SELECT zipf(i // 8, 0, 40) AS g, zipf(i // 8, 1, 5000) AS lane,
+  round(60 + 20 * pareto(i // 8, 2, 3) + 40 * uniform(i // 8, 3) + i / 1e6)::INTEGER AS amount
+FROM range(17000000) r(i)
+
 -- plenty --shard-key k
-SELECT IF(uniform(i, 0) < 0.02, zipf(i, 1, 30), i // 3) AS k, zipf(i, 2, 40) AS g,
+SELECT IF(uniform(i, 0) < 0.02, zipf(i, 1, 30), i // 3) AS k, zipf(i, 2, 40) AS g, zipf(i // 3, 6, 5000) AS lane,
   IF(uniform(i, 3) < 0.00001, 50000, round(40 * pareto(i // 3, 4, 3) + 20 * uniform(i, 5)))::INTEGER AS amount
 FROM range(20000000) r(i)
+
+-- bulky --shard-key depot
+SELECT zipf(i, 0, 300) AS depot, zipf(i, 1, 8) AS g, round(depot % 7 + i / 2e6 + 10 * pareto(i, 2, 2.5))::INTEGER AS amount
+FROM range(10000000) r(i)
 
 -- ledger --shard-key id --time-column day
 SELECT i AS id, zipf(i, 0, 40) AS g, DATE '2025-01-01' + pick(i, 1, 730) AS day, pick(i, 2, 400) AS alike, zipf(i, 3, 50000) AS customer,
@@ -323,3 +364,17 @@ FROM range(400000) r(i)
 -- baskets --shard-key id
 SELECT id, zipf(id, 1, 40) AS g, exp(normal(i, 2) / 2 + normal(id, 3) / 2) AS amount
 FROM (SELECT i, IF(uniform(i, 0) < 0.05, zipf(i, 4, 200), pick(i, 5, 120000)) AS id FROM range(400000) r(i))
+
+-- hauls --shard-key id
+SELECT i AS id, zipf(i, 0, 40) AS g, 50 + pick(i, 1, 3000) AS miles, pareto(i, 5, 1.5) AS fee,
+  miles * exp(1 + normal(i, 2) / 8) * IF(uniform(i, 3) < IF(g = 15, 0.01, 0.0002) AND miles < 500, 3 + pick(i, 4, 20), 1) AS cost
+FROM range(300000) r(i)
+
+-- tender
+SELECT 2 * i AS alike, ceil(pareto(i, 1, 1.5))::INTEGER AS loads FROM range(200) r(i)
+
+-- journeys --shard-key id
+SELECT i AS serial, id, zipf(id, 1, 40) AS g, pick(id, 2, 300) AS lane, pick(i, 3, 4) AS stage, is_bulk,
+  TIMESTAMP '2026-01-01' + to_seconds((pick(id, 4, 1000000) + 3600 * stage * pareto(id, 6, 2.5) + pick(i, 7, 3600))::BIGINT) AS moment,
+  IF(is_bulk, 60, 100) * exp(normal(i, 8) / 4) * IF(uniform(i, 9) < 0.004, -0.5, 1) AS price, pareto(i, 10, 1.5) AS claim
+FROM (SELECT i, i % 5 < 2 AS is_bulk, IF(i % 50 = 0, zipf(i, 0, 100), IF(is_bulk, 100000 + i // 20, pick(i, 5, 100000))) AS id FROM range(400000) r(i))

@@ -9,6 +9,8 @@ use serde_json::{Value, json};
 
 use super::cases::{Case, on_threads};
 use super::report::Report;
+use crate::dealt::by_value::found_by_value;
+use crate::files::eventually;
 use crate::harness::Harness;
 use crate::partitioned::OTHER_SHAPES;
 
@@ -19,8 +21,8 @@ const FINE_ROUNDS: u32 = 128;
 const MAX_ROWS: usize = 40;
 const USABLE: f64 = 0.01;
 const AT_ONCE: usize = 8;
-/// What tables as small as these would get in place of a shuffle, and of a sought lookup.
-const PREFERRED: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
+/// What tables as small as these would get in place of a shuffle.
+const PREFERRED: [&str; 2] = ["cached_lookups", "gathered_lookups"];
 
 pub struct Trial {
     client: Client,
@@ -30,6 +32,8 @@ pub struct Trial {
     request: Value,
     /// The error at which the analyst stops.
     target: f64,
+    /// Or else the rule by which the engine does.
+    until: Option<String>,
     is_paced: bool,
 }
 
@@ -37,9 +41,12 @@ impl Trial {
     pub fn new(harness: &Harness, case: &Case) -> Result<Self> {
         let Case { title, shape, focus, sql, .. } = case;
         let without = match shape.as_str() {
-            "shuffled" => &PREFERRED[..2],
-            "sought" => &PREFERRED[..],
+            "shuffled" if title.ends_with("with no search") => {
+                &[PREFERRED[0], PREFERRED[1], "outlier_search"]
+            }
+            "shuffled" => &PREFERRED[..],
             "partitioned" => &OTHER_SHAPES[..],
+            _ if case.is_of_a_join_step() => &["joined_columns"],
             _ => &[],
         };
         let question = match case.keys {
@@ -60,7 +67,14 @@ impl Trial {
             None => json!({"sql": sql, "without": without, "max_rows": MAX_ROWS}),
         };
         let (columns, is_paced) = (question.by_column(), case.is_paced);
-        let mut trial = Self { client, columns, question, request, target: USABLE, is_paced };
+        let mut trial =
+            Self { client, columns, question, request, target: USABLE, until: case.until.clone(), is_paced };
+        if case.is_ordered {
+            // A paced query ends with a plain scan, and would then report only that.
+            let mut request = trial.request(u32::MAX.into(), ROUNDS);
+            request["until"] = is_paced.then_some(USABLE).into();
+            eventually("it found rows by value", || Ok(found_by_value(harness, &request)? > 0))?;
+        }
         if is_paced {
             return Ok(trial);
         }
@@ -83,7 +97,9 @@ impl Trial {
         let fine = self.ask(seed, FINE_ROUNDS)?.find(|update| update.as_ref().map_or(true, has_a_round));
         let (early, estimates) = (fine.transpose()?.filter(|it| !it.state.is_last()), self.estimates(seed)?);
         let is_enough = |update: &&Update| error(update).is_some_and(|error| error <= self.target);
-        let (stopping, last) = (estimates.iter().find(is_enough), estimates.last());
+        let stopped = self.until.as_ref().map(|until| self.stop(seed, until)).transpose()?.flatten();
+        let stopping = if self.until.is_some() { stopped.as_ref() } else { estimates.iter().find(is_enough) };
+        let last = estimates.last();
 
         let mut coverage = coverage.lock();
         for column in &self.columns {
@@ -102,10 +118,21 @@ impl Trial {
     }
 
     fn ask(&self, seed: u64, rounds: u32) -> Result<impl Iterator<Item = Result<Update>>> {
+        self.client.query(self.request(seed, rounds))
+    }
+
+    /// `None` if it runs to its exact answer.
+    fn stop(&self, seed: u64, until: &str) -> Result<Option<Update>> {
+        let mut request = self.request(seed, FINE_ROUNDS);
+        request["until"] = until.into();
+        Ok(Some(self.client.query(request)?.finish()?).filter(|last| last.state == State::Stopped))
+    }
+
+    fn request(&self, seed: u64, rounds: u32) -> Value {
         let mut request = self.request.clone();
         let step = (!self.is_paced).then(|| f64::from(rounds).recip());
         (request["seed"], request["max_step"]) = (seed.into(), step.into());
-        self.client.query(request)
+        request
     }
 
     /// Every update from the first round to the last before the exact one, which must be right.

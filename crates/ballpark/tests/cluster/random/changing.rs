@@ -1,4 +1,4 @@
-//! What happens between the queries of a *changing* world: rows are deleted and loaded, the partitions grow, and a projection
+//! What happens between the queries of a *changing* world: rows are deleted, updated and loaded, the partitions grow, and a projection
 //! comes and goes. Its columns lie where its table's do, so whatever mistakes the one for the other finds numbers there.
 
 use anyhow::Result;
@@ -27,7 +27,7 @@ impl Changes {
     }
 
     pub fn make_one(&mut self, harness: &Harness, dice: &Dice) -> Result<()> {
-        match dice.below(6) {
+        match dice.below(8) {
             0 if self.partitions < MOST_PARTITIONS => {
                 self.partitions *= 2;
                 println!("the partitions grow to {}", self.partitions);
@@ -38,8 +38,16 @@ impl Changes {
             2 => projections::change(harness, dice),
             _ => {
                 let (table, id) = (dice.pick(&["mid", "mid", "big"]), dice.below(300));
-                let sql =
-                    format!("DELETE FROM {table} WHERE id = {id} OR NOT n IN (1, 2) AND id % 997 = {id}");
+                let condition = match dice.below(3) {
+                    0 => format!("id = {id} OR NOT n IN (1, 2) AND id % 997 = {id}"),
+                    1 => format!("id IN ({})", (0..20).map(|nth| id + 41 * nth).join(", ")),
+                    _ => format!("k IN ({id}, {}) AND id >= {id} AND n > 0", id + 1),
+                };
+                let sql = match dice.below(4) {
+                    0 => format!("DELETE FROM {table} WHERE {condition}"),
+                    1 | 2 => joined_change(table, id, dice),
+                    _ => format!("UPDATE {table} SET n = j % 5, flag = NOT flag WHERE {condition}"),
+                };
                 println!("{sql}");
                 harness.client().answer(&sql)?;
                 harness.duckdb.execute(&sql)?;
@@ -79,4 +87,25 @@ impl Changes {
             ),
         ]
     }
+}
+
+/// A change to some rows of a table that depends on another. Each row of the first matches at most one of the source's.
+fn joined_change(table: &str, id: usize, dice: &Dice) -> String {
+    let (other, key) = (dice.pick(&["tiny", "mid", "big"]), dice.pick(&["id", "k", "j"]));
+    let source = format!(
+        "(SELECT {key} AS key, max(n) AS n, min(name) AS name FROM {other} WHERE id % 300 = {id} GROUP BY 1) s"
+    );
+    let (on, set) = (
+        format!("t.{} = s.key", dice.pick(&["id", "k"])),
+        dice.pick(&["n = s.n", "name = s.name", "k = t.j"]),
+    );
+    dice.pick(&[
+        format!("UPDATE {table} t SET {set} FROM {source} WHERE {on}"),
+        format!("DELETE FROM {table} t USING {source} WHERE {on} AND t.id % 7 = 0"),
+        format!("DELETE FROM {table} t WHERE t.id % 7 = 0 AND EXISTS (SELECT 1 FROM {source} WHERE {on})"),
+        format!(
+            "MERGE INTO {table} t USING {source} ON t.id = s.key WHEN MATCHED AND t.flag THEN DELETE WHEN MATCHED THEN UPDATE SET {set} \
+             WHEN NOT MATCHED AND s.key IS NOT NULL THEN INSERT (id, n, name) VALUES (s.key, s.n, s.name)"
+        ),
+    ])
 }

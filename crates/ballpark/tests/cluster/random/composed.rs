@@ -16,8 +16,9 @@ pub fn draw(dice: &Dice) -> String {
     let (depth, limit) = (dice.pick(&[0, 1, 1, 2, 2, 3]), dice.pick(&["1", "5", "40", "7 OFFSET 3"]));
     match dice.below(8) {
         0 | 1 => {
-            let totals =
-                "COUNT(*), SUM(id), SUM(k), SUM(n), SUM(price), SUM(x), COUNT(DISTINCT kind), MAX(kind)";
+            // The last keeps it on the exact-only path, which these queries are for.
+            let totals = "COUNT(*), SUM(id), SUM(k), SUM(n), SUM(price), SUM(x), COUNT(DISTINCT kind), MAX(kind), \
+                          BOOL_OR(k > 5)";
             format!("SELECT {totals} FROM {}{}", maker.table(depth + 1), maker.filter(""))
         }
         2 | 3 => {

@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 
-use super::{Dice, Theme};
+use super::{Dice, Theme, partners};
 use crate::harness::Harness;
 
 pub const TABLES: [&str; 3] = ["big", "mid", "tiny"];
@@ -23,10 +23,17 @@ pub fn load(harness: &Harness, dice: &Dice, sizes: &[&[usize]; 3]) -> Result<()>
     let sizes = sizes.map(|choices| dice.pick(choices));
     for (table, rows) in TABLES.into_iter().zip(sizes) {
         let columns = Columns { dice, rows };
-        harness
-            .duckdb
-            .execute(&format!("CREATE OR REPLACE TABLE made AS {}", columns.select(sizes[1], sizes[2])))?;
-        let key = dice.pick(&["id", "id", "k", "k", "k", "j", "name", ""]);
+        let select = columns.select(sizes[1], sizes[2]);
+        let select = if dice.has_partners() { partners::with_keys(&select) } else { select };
+        harness.duckdb.execute(&format!("CREATE OR REPLACE TABLE made AS {select}"))?;
+        let key = match dice.theme {
+            // Only a join on its shard key can be stored.
+            Theme::SideFiles if table != "big" => {
+                dice.pick(&["id", "id", "id", "id_text", "id_far", "id_high"])
+            }
+            Theme::Dealt if table == "big" => dice.pick(&["k", "k", "j", "kind"]),
+            _ => dice.pick(&["id", "id", "k", "k", "k", "j", "name", ""]),
+        };
         let time = dice.pick(&["moment", "day", ""]);
         let flag =
             |flag, column: &str| if column.is_empty() { String::new() } else { format!("{flag} {column}") };

@@ -4,18 +4,27 @@
 //! other worlds than the usual few, `FLAT=0` asks only the nested ones, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
 //! In a *projected* world the tables have projections, most joins are ones that those have made, and the rows change.
 //! In a world of *texts* the names are long and often repeated, and most queries filter or group by them.
+//! In a world of *partners* most joins are read as columns, by keys of every kind, and the partners change and repeat.
+//! With *side files*, most of those partners count as too large for every worker, and are laid out in part.
+//! A *dealt* world is one of either kind, whose tables are read dealt and whose rows are corrected.
 //! A *changing* world has queries that are composed of any steps, and large tables if its seed is even.
 //! Between them rows are deleted, the partitions
 //! grow and projections come and go, and some are resumed. `COMPOSED=1000` asks so many in each.
+//! In a world of *versions* every query has an ASOF JOIN.
+//! In a *masked* world each query is asked twice, and between the two askings rows of any table are deleted or changed.
 
+mod asof;
 mod changing;
 mod composed;
 mod correlated;
 mod data;
 mod expression;
+mod masked;
 mod nested;
+mod partners;
 mod projections;
 mod query;
+mod sets;
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -37,6 +46,9 @@ const FLAT_QUERIES: usize = 200;
 const NESTED_QUERIES: usize = 60;
 const COMPOSED_QUERIES: usize = 150;
 const CORRELATED_QUERIES: usize = 300;
+const MASKED_ROUNDS: usize = 30;
+/// In each of those, before a change and again after it.
+const MASKED_QUERIES: usize = 4;
 const QUERIES_BETWEEN_CHANGES: usize = 25;
 /// Skewed keys can join to billions of rows, which DuckDB would list one by one.
 const MOST_JOINED_ROWS: u64 = 1_000_000;
@@ -61,6 +73,12 @@ enum Theme {
     Anything,
     /// Most joins are of a row to its one partner.
     Projections,
+    /// The same, with no projections and more kinds of keys.
+    Partners,
+    /// The same, where the partners are mostly too large for every worker.
+    SideFiles,
+    /// The same as either, where the tables have long shard keys and are dealt.
+    Dealt,
     Texts,
 }
 
@@ -71,6 +89,10 @@ impl Dice {
 
     fn is_projected(&self) -> bool {
         self.theme == Theme::Projections
+    }
+
+    fn has_partners(&self) -> bool {
+        matches!(self.theme, Theme::Partners | Theme::SideFiles | Theme::Dealt)
     }
 
     fn below(&self, n: usize) -> usize {
@@ -93,16 +115,19 @@ struct Tally {
     estimated: usize,
     /// And those that read a projection.
     projected: usize,
+    /// And those that read joined columns, in a world of partners, or stored ones, in a world of side files.
+    widened: usize,
     failed: usize,
     /// Those that DuckDB itself could not answer.
     unjudged: usize,
 }
 
 impl Tally {
-    fn add(&mut self, Self { equal, estimated, projected, failed, unjudged }: Self) {
+    fn add(&mut self, Self { equal, estimated, projected, widened, failed, unjudged }: Self) {
         self.equal += equal;
         self.estimated += estimated;
         self.projected += projected;
+        self.widened += widened;
         self.failed += failed;
         self.unjudged += unjudged;
     }
@@ -126,6 +151,27 @@ fn random_queries_of_projections_equal_duckdb() -> Result<()> {
 }
 
 #[test]
+fn random_queries_of_partners_equal_duckdb() -> Result<()> {
+    let tally = explore_all("0..2", |seed, tally| explore(seed, Theme::Partners, tally))?;
+    ensure!(env::var("SQL").is_ok() || tally.widened > tally.equal / 10, "{tally:?}");
+    Ok(())
+}
+
+#[test]
+fn random_queries_of_side_files_equal_duckdb() -> Result<()> {
+    let tally = explore_all("0..2", |seed, tally| explore(seed, Theme::SideFiles, tally))?;
+    ensure!(env::var("SQL").is_ok() || tally.widened > tally.equal / 20, "{tally:?}");
+    Ok(())
+}
+
+#[test]
+fn random_queries_of_dealt_tables_equal_duckdb() -> Result<()> {
+    let tally = explore_all("0..2", |seed, tally| explore(seed, Theme::Dealt, tally))?;
+    ensure!(env::var("SQL").is_ok() || tally.projected > tally.equal / 5, "{tally:?}");
+    Ok(())
+}
+
+#[test]
 fn composed_queries_of_changing_tables_equal_duckdb() -> Result<()> {
     explore_all("0..1", explore_changing).map(drop)
 }
@@ -133,6 +179,18 @@ fn composed_queries_of_changing_tables_equal_duckdb() -> Result<()> {
 #[test]
 fn correlated_subqueries_equal_duckdb() -> Result<()> {
     explore_all("0..2", explore_correlated).map(drop)
+}
+
+#[test]
+fn random_queries_of_masked_tables_equal_duckdb() -> Result<()> {
+    explore_all("0..2", explore_masked).map(drop)
+}
+
+#[test]
+fn random_asof_joins_equal_duckdb() -> Result<()> {
+    let tally = explore_all("0..2", asof::explore)?;
+    ensure!(tally.estimated > tally.equal / 8, "{tally:?}");
+    Ok(())
 }
 
 fn explore_all(usual_worlds: &str, explore: fn(u64, &mut Tally) -> Result<()>) -> Result<Tally> {
@@ -162,7 +220,13 @@ fn explore(seed: u64, theme: Theme, tally: &mut Tally) -> Result<()> {
     let dice = Dice::new(seed, theme);
     let (workers, partitions) = (dice.pick(&[2, 3, 4]), dice.pick(&[8, 32]));
     // Only a large segment has a large dictionary.
-    let harness = start(workers, if theme == Theme::Texts { partitions / 4 } else { partitions })?;
+    let partitions = if theme == Theme::Texts { partitions / 4 } else { partitions };
+    let flags = match theme {
+        Theme::Dealt if seed.is_multiple_of(2) => "--layout auto".into(),
+        Theme::Dealt | Theme::SideFiles => partners::side_file_flags(&dice),
+        _ => String::new(),
+    };
+    let harness = start_with(workers, partitions, &flags)?;
     data::load(
         &harness,
         &dice,
@@ -170,6 +234,9 @@ fn explore(seed: u64, theme: Theme, tally: &mut Tally) -> Result<()> {
     )?;
     if dice.is_projected() {
         projections::create(&harness, &dice)?;
+    }
+    if theme == Theme::Dealt {
+        projections::deal(&harness)?;
     }
     let queries = match env::var("SQL") {
         Ok(sql) => sql.split(';').map(String::from).collect(),
@@ -181,8 +248,13 @@ fn explore(seed: u64, theme: Theme, tally: &mut Tally) -> Result<()> {
         }
     };
     for (number, sql) in (1..).zip(queries) {
-        if dice.is_projected() && number % QUERIES_BETWEEN_CHANGES == 0 {
-            projections::change(&harness, &dice)?;
+        match theme {
+            Theme::Dealt if dice.one_in(20) => masked::correct(&harness, &dice)?,
+            Theme::SideFiles | Theme::Dealt => partners::disturb(&harness, &dice)?,
+            _ if number % QUERIES_BETWEEN_CHANGES != 0 => {}
+            Theme::Projections => projections::change(&harness, &dice)?,
+            Theme::Partners => partners::change(&harness, &dice)?,
+            Theme::Anything | Theme::Texts => {}
         }
         ask(&harness, &dice, &sql, false, tally)?;
     }
@@ -226,8 +298,29 @@ fn explore_correlated(seed: u64, tally: &mut Tally) -> Result<()> {
     queries.iter().try_for_each(|sql| ask(&harness, &dice, sql, false, tally))
 }
 
+fn explore_masked(seed: u64, tally: &mut Tally) -> Result<()> {
+    // Every other world has mostly joins of a row to its one partner, and no projections.
+    let dice = Dice::new(seed, if seed.is_multiple_of(2) { Theme::Anything } else { Theme::Projections });
+    let harness = start_with(dice.pick(&[2, 3, 4]), dice.pick(&[2, 8]), &masked::flags(seed))?;
+    data::load(&harness, &dice, &data::ANY_SIZES)?;
+    for _ in 0..MASKED_ROUNDS {
+        let draw = || if dice.one_in(5) { nested::draw(&dice) } else { query::draw(&dice) };
+        let queries =
+            (0..MASKED_QUERIES).map(|_| affordable_query(&harness, draw)).collect::<Result<Vec<_>>>()?;
+        queries.iter().try_for_each(|sql| ask(&harness, &dice, sql, false, tally))?;
+        masked::change(&harness, &dice)?;
+        queries.iter().try_for_each(|sql| ask(&harness, &dice, sql, true, tally))?;
+    }
+    Ok(())
+}
+
 fn start(workers: usize, partitions: usize) -> Result<Harness> {
-    let harness = Harness::start(&format!("--workers {workers} --copies 2 --partitions {partitions}"))?;
+    start_with(workers, partitions, "")
+}
+
+fn start_with(workers: usize, partitions: usize, flags: &str) -> Result<Harness> {
+    let harness =
+        Harness::start(&format!("--workers {workers} --copies 2 --partitions {partitions} {flags}"))?;
     // With this optimiser DuckDB 2.0.1 is itself wrong about once in 20,000 of these queries.
     harness.duckdb.execute("SET threads = 1; SET disabled_optimizers = 'statistics_propagation'")?;
     Ok(harness)
@@ -236,7 +329,12 @@ fn start(workers: usize, partitions: usize) -> Result<Harness> {
 fn ask(harness: &Harness, dice: &Dice, sql: &str, resumes: bool, tally: &mut Tally) -> Result<()> {
     let seed = dice.below(1 << 30);
     // Tables as small as these would seldom be partitioned.
-    let without = if seed.is_multiple_of(3) { &OTHER_SHAPES[..] } else { &[] };
+    let without = match seed % 6 {
+        _ if dice.has_partners() => &[][..],
+        0 | 3 => &OTHER_SHAPES,
+        1 => &["joined_columns"],
+        _ => &[],
+    };
     let mut request = json!({"sql": sql, "seed": seed, "without": without});
     if dice.one_in(2) {
         request["max_step"] = json!(dice.pick(&[0.25, 0.5]));
@@ -251,8 +349,12 @@ fn ask(harness: &Harness, dice: &Dice, sql: &str, resumes: bool, tally: &mut Tal
         Ok(estimated) => {
             tally.equal += 1;
             tally.estimated += usize::from(estimated);
-            tally.projected +=
-                usize::from(dice.is_projected() && explain(harness, sql).contains("from projection"));
+            tally.projected += usize::from(
+                (dice.is_projected() || dice.theme == Theme::Dealt)
+                    && explain(harness, sql).contains("from projection"),
+            );
+            let words = if dice.theme == Theme::SideFiles { "is stored beside" } else { "joined columns" };
+            tally.widened += usize::from(dice.has_partners() && explain(harness, sql).contains(words));
         }
         Err(error) if error.is::<DuckDbError>() => {
             tally.unjudged += 1;

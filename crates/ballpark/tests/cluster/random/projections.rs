@@ -41,6 +41,12 @@ pub fn create(harness: &Harness, dice: &Dice) -> Result<()> {
     until_built(harness)
 }
 
+pub fn deal(harness: &Harness) -> Result<()> {
+    let deal =
+        |table| format!("CREATE PROJECTION dealt_{table} WITH (dealt = true) AS SELECT * FROM {table}");
+    TABLES.into_iter().try_for_each(|table| harness.client().answer(&deal(table)).map(drop))
+}
+
 /// Mostly a load, whose new ids are the partners that some rows have lacked.
 pub fn change(harness: &Harness, dice: &Dice) -> Result<()> {
     let (table, step) = (dice.pick(&TABLES), dice.pick(&[7, 50, 1000]));

@@ -3,10 +3,10 @@
 
 use std::slice;
 
-use super::Dice;
 use super::data::TABLES;
 use super::expression::Scope;
 use super::projections::REFERENCES;
+use super::{Dice, partners};
 
 pub struct Query {
     pub sql: String,
@@ -94,7 +94,10 @@ impl Sources {
             }
             2 => {
                 let computed = "COALESCE(n, 3) AS n, UPPER(kind) AS kind, flag IS NULL AS flag";
-                format!("(SELECT id, k, j, name, {computed}, price, x, day, moment FROM {table}) {alias}")
+                let keys = if dice.has_partners() { format!(", {}", partners::KEYS) } else { String::new() };
+                format!(
+                    "(SELECT id, k, j, name, {computed}, price, x, day, moment{keys} FROM {table}) {alias}"
+                )
             }
             _ => format!("{table} {alias}"),
         }
@@ -104,6 +107,7 @@ impl Sources {
         let (table, partner, new) = (dice.pick(&TABLES), dice.pick(&self.aliases), alias.to_owned());
         let (table, keys) = match (dice.is_projected() && !dice.one_in(4)).then(|| dice.pick(&REFERENCES)) {
             Some((key, table)) => (table, format!("{partner}.{key} = {alias}.id")),
+            None if dice.has_partners() && !dice.one_in(5) => partners::reference(dice, &partner, alias),
             None => (table, equal_keys(dice, &partner, alias)),
         };
         let joined = format!("{} LEFT JOIN {table} {alias} ON {keys}", self.unfiltered);

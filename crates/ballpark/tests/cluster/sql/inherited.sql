@@ -49,7 +49,7 @@ SELECT MAX(middle) FROM (SELECT MEDIAN(id::HUGEINT) OVER () AS middle FROM produ
 -- nested
 SELECT COUNT(*) FROM (SELECT odd FROM readings WHERE sensor < 9) a FULL JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b ON a.odd = b.odd;
 -- exact
-SELECT COUNT(*), MAX(a.odd::VARCHAR) IS NULL FROM (SELECT odd FROM readings WHERE sensor < 9) a JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b USING (odd);
+SELECT COUNT(*), MAX(a.odd::VARCHAR) IS NULL, BOOL_OR(a.odd > 0) FROM (SELECT odd FROM readings WHERE sensor < 9) a JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b USING (odd);
 SELECT COUNT(*) FROM readings WHERE odd NOT IN (SELECT -odd FROM readings WHERE sensor < 9 AND odd IS NOT NULL);
 
 -- Ranks have a sign.
@@ -139,10 +139,6 @@ SELECT RANK() OVER v FROM products WINDOW w AS (PARTITION BY kind), v AS (w ORDE
 -- error: needs ON or USING
 SELECT COUNT(*) FROM products POSITIONAL JOIN orders;
 SELECT COUNT(*) FROM (products JOIN orders);
-
--- error
-SELECT COUNT(*) FROM products ASOF JOIN orders ON cost >= fee;
-SELECT COUNT(*) FROM products ASOF LEFT JOIN orders ON cost >= fee;
 
 -- error: cannot merge
 SELECT * FROM products NATURAL JOIN orders;

@@ -53,8 +53,11 @@ SELECT SUM(o.one), COUNT(*) FROM lines l LEFT JOIN (SELECT id, 1 AS one FROM ord
 -- nested
 SELECT AVG(n) FROM (SELECT product_id, COUNT(*) AS n FROM lines GROUP BY 1);
 
--- exact: subqueries
+-- online: one row for each
 SELECT COUNT(*) FROM orders o WHERE fee > 40 OR EXISTS (SELECT 1 FROM payments p WHERE p.order_id = o.id);
+
+-- exact: subqueries
+SELECT COUNT(*) FROM orders o WHERE fee > 40 OR EXISTS (SELECT 1 FROM payments p WHERE p.id = o.id);
 
 -- online: shuffled ripple
 SELECT a.channel, b.channel, COUNT(*), AVG(a.seconds - b.seconds), MAX(b.seconds) FROM visits a JOIN visits b ON a.line_id = b.line_id GROUP BY 1, 2;

@@ -17,7 +17,7 @@ SELECT 1; SELECT 2;
 -- error: nothing else
 COPY lines TO 'lines.csv';
 SET datafusion.execution.batch_size = 1;
-TRUNCATE products;
+CALL checkpoint();
 EXPLAIN COPY lines TO 'lines.csv';
 
 -- error
@@ -30,9 +30,6 @@ SELECT mode, price FROM lines GROUP BY mode;
 
 -- error: one inside another
 SELECT COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(id, 1), 1), 1), 1), 1), 1), 1), 1), 1), 1), 1) FROM lines;
-
--- error: ROW_NUMBER
-SELECT DISTINCT ON (mode) mode, id FROM lines ORDER BY mode, id;
 
 -- error: nested too deeply
 SELECT abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(price)))))))))))))))))))))))))))))) FROM lines;

@@ -2,7 +2,8 @@
 //!
 //! A comment says what is expected of the statements below it. After `-- online`, `-- nested` or `-- exact`, each must
 //! take that path and give DuckDB's answer, as a nested one must with no estimates too. After `-- error`, each must be
-//! refused as the user's mistake. Words after a colon must appear in the statement's EXPLAIN, or in its error.
+//! refused as the user's mistake. Words after a colon must appear in the statement's EXPLAIN, or in its error. A statement that
+//! reads joined columns is asked without them too, and the words may be in either plan.
 
 mod intervals;
 
@@ -11,9 +12,11 @@ use ballpark_referee::Oracle;
 
 use crate::exact_only::must_be_exact_only;
 use crate::harness::Harness;
+use crate::widening::{IN_STEPS, check_without, plan_without};
 
-const FILES: [&str; 13] = [
+const FILES: [&str; 15] = [
     include_str!("aggregates.sql"),
+    include_str!("asof.sql"),
     include_str!("floats.sql"),
     include_str!("found.sql"),
     include_str!("idioms.sql"),
@@ -24,6 +27,7 @@ const FILES: [&str; 13] = [
     include_str!("numbers.sql"),
     include_str!("optimiser.sql"),
     include_str!("percentiles.sql"),
+    include_str!("pricing.sql"),
     include_str!("ranges.sql"),
     include_str!("types.sql"),
 ];
@@ -45,8 +49,10 @@ fn check(harness: &Harness, sql: &str, expected: &str, words: &str) -> Result<()
         format!("{error:#}")
     } else {
         harness.check(sql)?;
-        let plan = harness.client().answer(&format!("EXPLAIN {sql}"))?;
-        let plan = plan.rows.iter().filter_map(|row| row[0].as_str()).collect::<Vec<_>>().join("\n");
+        let mut plan = plan_without(harness, sql, &[])?;
+        if plan.contains("joined columns") {
+            plan += &check_without(harness, sql, IN_STEPS)?;
+        }
         let path = match plan.split(' ').next() {
             Some("exact") => "exact",
             Some("block") => "nested",
@@ -60,6 +66,19 @@ fn check(harness: &Harness, sql: &str, expected: &str, words: &str) -> Result<()
     };
     ensure!(said.contains(words) && !said.contains("internal"), "wanted \"{words}\", got: {said}");
     Ok(())
+}
+
+/// DuckDB has no `width_bucket`, so it is asked in whole cents.
+#[test]
+fn a_decimal_on_a_boundary_opens_its_bucket() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    harness.load("t", "SELECT i AS cents, (i * 0.01)::DECIMAL(6, 2) AS x FROM range(-5, 106) r(i)", "")?;
+    let ours = "SELECT cents, width_bucket(x, 0, 1, 100), width_bucket(x, 0.9, 0.3, 6), width_bucket(cents / 8, 0, 8, 4) FROM t";
+    let bucket = |offset, width, count| {
+        format!("CASE WHEN {offset} < 0 THEN 0 ELSE LEAST({offset} // {width}, {count}) + 1 END")
+    };
+    let theirs = [bucket("cents", 1, 100), bucket("(90 - cents)", 10, 6), bucket("cents", 16, 4)].join(", ");
+    harness.client().answer(ours)?.must_answer(&format!("SELECT cents, {theirs} FROM t"), &harness.duckdb)
 }
 
 /// DuckDB is itself off in the fifth digit here, so it is asked about the same values less their offset.

@@ -14,7 +14,7 @@ use std::io::{BufReader, Read};
 
 use apache_avro::types::Value as Avro;
 use apache_avro::validator::{RecordFieldNameValidator, set_record_field_name_validator};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use flate2::read::MultiGzDecoder;
 use serde_json::Value;
 
@@ -30,6 +30,8 @@ use crate::store::canonical;
 const METADATA: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
 /// Of one that has been decompressed.
 const MOST_METADATA_BYTES: u64 = 256 << 20;
+/// Of Iceberg's format. A later one may have ways to delete rows that would be passed over here.
+const LATEST_FORMAT: u64 = 3;
 /// The status of a manifest's entry for a file that has left the table.
 const REMOVED: i64 = 2;
 
@@ -98,6 +100,12 @@ pub fn list_by_catalog(address: &str, listing: &mut Listing) -> Result<()> {
 }
 
 fn list(metadata: &Value, root: &str, listing: &mut Listing) -> Result<()> {
+    let format = &metadata["format-version"];
+    if !format.as_u64().is_some_and(|format| (1..=LATEST_FORMAT).contains(&format)) {
+        return Err(unsupported(&format!(
+            "has the format-version {format}, and only 1 to {LATEST_FORMAT} are known"
+        )));
+    }
     let records = |location: &str| require_same_store(root, location).and_then(|()| records(location));
     let find = |list: &str, key: &str, current: &str| {
         metadata[list].as_array()?.iter().find(|entry| entry[key] == metadata[current])
@@ -240,5 +248,5 @@ fn unreadable(why: impl std::fmt::Display) -> Error {
 }
 
 fn unsupported(what: &str) -> Error {
-    Error::user("unsupported", format!("this Iceberg table cannot be loaded, since it {what}"))
+    Error::user(Code::Unsupported, format!("this Iceberg table cannot be loaded, since it {what}"))
 }

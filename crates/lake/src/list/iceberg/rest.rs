@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use percent_encoding::percent_decode_str;
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, RequestBuilder};
@@ -24,7 +24,7 @@ const LEVEL_SEPARATOR: &str = "%1F";
 /// Returns the table's metadata, and its folder.
 pub fn load_table(address: &str) -> Result<(Value, String)> {
     let misnamed =
-        || Error::user("bad_request", "name a catalog's table as iceberg+https://HOST/NAMESPACE.TABLE");
+        || Error::user(Code::BadRequest, "name a catalog's table as iceberg+https://HOST/NAMESPACE.TABLE");
     let url = Url::parse(address).map_err(|_| misnamed())?;
     let (base, name) = url[..url::Position::AfterPath].rsplit_once('/').ok_or_else(misnamed)?;
     let (namespace, table) = name.rsplit_once('.').ok_or_else(misnamed)?;
@@ -86,7 +86,7 @@ fn token(client: &Client, base: &str) -> Result<Option<String>> {
     let variable = |name: &str| std::env::var(name).ok().filter(|value| !value.is_empty());
     let own = variable("BALLPARK_ICEBERG_TOKEN");
     let (None, Some(credential)) = (&own, variable("BALLPARK_ICEBERG_CREDENTIAL")) else { return Ok(own) };
-    let malformed = || Error::user("bad_request", "write BALLPARK_ICEBERG_CREDENTIAL as CLIENT_ID:SECRET");
+    let malformed = || Error::user(Code::BadRequest, "write BALLPARK_ICEBERG_CREDENTIAL as CLIENT_ID:SECRET");
     let (id, secret) = credential.split_once(':').ok_or_else(malformed)?;
     let server = variable("BALLPARK_ICEBERG_OAUTH_URL").unwrap_or(format!("{base}/v1/oauth/tokens"));
     let scope = variable("BALLPARK_ICEBERG_SCOPE").unwrap_or("catalog".into());
@@ -101,7 +101,7 @@ fn token(client: &Client, base: &str) -> Result<Option<String>> {
 
 /// A request is tried again just as one to a store is.
 fn send(request: RequestBuilder) -> Result<Value> {
-    let unusable = || Error::user("bad_request", "the catalog's token or OAuth URL is malformed");
+    let unusable = || Error::user(Code::BadRequest, "the catalog's token or OAuth URL is malformed");
     let mut pauses = pauses().enumerate();
     loop {
         let reply = request.try_clone().ok_or_else(unusable)?.send();
@@ -114,28 +114,35 @@ fn send(request: RequestBuilder) -> Result<Value> {
             Some((retries, pause)) if is_worth_waiting || retries < CONNECTION_RETRIES => {
                 std::thread::sleep(pause)
             }
-            _ => return Err(Error::transient("store_unreachable", format!("its catalog failed ({why})"))),
+            _ => return Err(Error::transient(Code::StoreUnreachable, format!("its catalog failed ({why})"))),
         }
     }
 }
 
 fn parse_reply(status: StatusCode, body: &[u8]) -> Result<Value> {
     let reply = serde_json::from_slice::<Value>(body);
+    if status == StatusCode::OK {
+        return reply.map_err(|_| bad_file("this is no Iceberg catalog; check its address"));
+    }
+    // The catalog's own error is an object with a message. OAuth's is a code, which may have a description beside it.
+    let reply = reply.unwrap_or_default();
     let advice = match status {
-        StatusCode::OK => {
-            return reply.map_err(|_| bad_file("this is no Iceberg catalog; check its address"));
+        _ if reply["error"] == "invalid_scope" => "set BALLPARK_ICEBERG_SCOPE to a scope that it grants",
+        _ if ["invalid_client", "unauthorized_client", "invalid_grant"]
+            .iter()
+            .any(|code| reply["error"] == *code) =>
+        {
+            "check BALLPARK_ICEBERG_CREDENTIAL"
         }
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
             "check BALLPARK_ICEBERG_TOKEN or BALLPARK_ICEBERG_CREDENTIAL"
         }
         _ => "check its address, its warehouse and the table's name",
     };
-    let said =
-        reply.ok().and_then(|it| Some(format!(" ({})", without_secrets(it["error"]["message"].as_str()?))));
-    Err(Error::user(
-        "bad_store",
-        format!("its catalog answered {status}{}; {advice}", said.unwrap_or_default()),
-    ))
+    let parts = [&reply["error"]["message"], &reply["error"], &reply["error_description"]];
+    let said = Vec::from_iter(parts.into_iter().filter_map(Value::as_str)).join(": ");
+    let said = if said.is_empty() { said } else { format!(" ({})", without_secrets(said)) };
+    Err(Error::user(Code::BadStore, format!("its catalog answered {status}{said}; {advice}")))
 }
 
 #[cfg(test)]

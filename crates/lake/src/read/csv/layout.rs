@@ -45,8 +45,8 @@ pub fn open(mut file: Text, reading: &Reading) -> Result<(Layout, Text)> {
     let candidates = DELIMITERS.into_iter().rev().map(|it| given.unwrap_or(it)).dedup();
     let samples = candidates.map(|delimiter| Sample::of(start, delimiter, is_whole, options));
     let sample = samples.max_by_key(|it| it.usual_width()).expect("there is a delimiter");
-    let header = sample.header(start, reading)?;
-    let title = sample.rows[..header].iter().flat_map(Row::filled).next().map(|it| format!("{it:.60}"));
+    let header = sample.header(reading)?;
+    let title = sample.title(header);
     let is_bare_list =
         options.header == Some(false) && sample.usual_width().is_none() && options.text.skip_lines <= Some(0);
     let start = &start[sample
@@ -74,6 +74,22 @@ pub fn open(mut file: Text, reading: &Reading) -> Result<(Layout, Text)> {
     ))
 }
 
+/// For a sheet's rows that are not empty, each with the number of those above it. Also returns which of them begins the table.
+pub fn of_sheet(
+    rows: impl Iterator<Item = (usize, Vec<String>)>,
+    reading: &Reading,
+) -> Result<(usize, Layout)> {
+    let mut sample = Sample { rows: Vec::new() };
+    for (line, cells) in rows.take(SAMPLED_ROWS) {
+        let follows_empty_line = sample.rows.last().is_some_and(|above| above.line + 1 < line);
+        sample.rows.push(Row { offset: 0, line, follows_empty_line, cells });
+    }
+    let header = if sample.rows.is_empty() { 0 } else { sample.header(reading)? };
+    let dialect = Dialect { delimiter: b',', has_quotes: false, is_padded: false, has_escapes: false };
+    let (title, string_fields) = (sample.title(header), Vec::new());
+    Ok((header, Layout { dialect, title, width: None, used_width: 0, string_fields, is_bare_list: false }))
+}
+
 /// A first line such as `sep=;` tells Excel the delimiter.
 fn split_declaration(start: &[u8]) -> (Option<u8>, &[u8]) {
     let (line, rest) = start.split_at(start.iter().take_while(|byte| !b"\r\n".contains(byte)).count());
@@ -86,6 +102,8 @@ fn split_declaration(start: &[u8]) -> (Option<u8>, &[u8]) {
 
 struct Row {
     offset: usize,
+    /// How many lines are above it.
+    line: usize,
     follows_empty_line: bool,
     cells: Vec<String>,
 }
@@ -120,13 +138,15 @@ impl Sample {
         reader.delimiter(delimiter).quoting(!options.no_quotes).has_headers(false).flexible(true);
         let records = reader.from_reader(start).into_byte_records().map_while(Result::ok);
         let is_break = |byte: &&u8| b"\r\n".contains(byte);
+        let (mut line, mut counted) = (0, 0);
         let row = |record: csv::ByteRecord| {
             let after_last = record.position().map_or(0, |it| it.byte() as usize);
             let offset = after_last + start[after_last..].iter().take_while(is_break).count();
             let breaks = start[..offset].iter().rev().take_while(is_break).count();
             // Bytes that are not UTF-8 are refused later, with their row.
             let cells = record.iter().map(|cell| String::from_utf8_lossy(cell).into()).collect();
-            Row { offset, follows_empty_line: count_lines(&start[offset - breaks..offset]) > 1, cells }
+            line += count_lines(&start[std::mem::replace(&mut counted, offset)..offset]);
+            Row { offset, line, follows_empty_line: count_lines(&start[offset - breaks..offset]) > 1, cells }
         };
         let mut rows = records.take(SAMPLED_ROWS).map(row).collect_vec();
         // The last may be cut short.
@@ -141,7 +161,7 @@ impl Sample {
     }
 
     /// For a file of one column, in which a title may as well be the header, and an empty line a NULL.
-    fn require_no_title(&self, start: &[u8], reading: &Reading) -> Result<()> {
+    fn require_no_title(&self, reading: &Reading) -> Result<()> {
         let (rows, options) = (&self.rows, &reading.options);
         let Some(first) = rows.first().map(|row| row.cell(0)).filter(|it| it.contains(' ')) else {
             return Ok(());
@@ -165,14 +185,18 @@ impl Sample {
         };
         match below_gap.or((comments > 1 || comments == 1 && first.contains(": ")).then_some(comments)) {
             Some(at) if at + 1 < rows.len() && !is_value(at) && has_prose_above(at) => {
-                Err(self.maybe_title(start, at))
+                Err(self.maybe_title(at))
             }
             _ => Ok(()),
         }
     }
 
-    fn maybe_title(&self, start: &[u8], header: usize) -> Error {
-        let lines = count_lines(&start[..self.rows[header].offset]);
+    fn title(&self, header: usize) -> Option<String> {
+        self.rows[..header].iter().flat_map(Row::filled).next().map(|it| format!("{it:.60}"))
+    }
+
+    fn maybe_title(&self, header: usize) -> Error {
+        let lines = self.rows[header].line;
         let [first, header] =
             [0, header].map(|row| format!("{:.60}", self.rows[row].filled().next().unwrap_or_default()));
         bad_file(format!(
@@ -182,10 +206,10 @@ impl Sample {
     }
 
     /// Which row begins the table. Rows above it are left out only if they cannot be part of it.
-    fn header(&self, start: &[u8], reading: &Reading) -> Result<usize> {
+    fn header(&self, reading: &Reading) -> Result<usize> {
         let (rows, has_header) = (&self.rows, reading.options.header != Some(false));
         let Some((_, width)) = self.usual_width() else {
-            return self.require_no_title(start, reading).map(|()| 0);
+            return self.require_no_title(reading).map(|()| 0);
         };
         let first_filled = rows.iter().position(|row| !row.is_blank()).unwrap_or(0);
         let is_column = |name| find(reading.columns.iter().map(|column| &column.name), name).is_some();
@@ -235,7 +259,7 @@ impl Sample {
             }
             None => titles,
         };
-        Err(self.maybe_title(start, header))
+        Err(self.maybe_title(header))
     }
 }
 

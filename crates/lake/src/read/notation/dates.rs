@@ -149,8 +149,10 @@ fn time_of(found: &Captures) -> Option<String> {
 }
 
 /// A spreadsheet's count of days, to the nearest second. Before March 1900 spreadsheets disagree about it.
-pub fn from_serial(number: &str) -> Option<String> {
-    let days = number.parse::<f64>().ok().filter(|days| (61.0..2_958_466.0).contains(days))?;
+pub fn from_serial(number: &str, counts_from_1904: bool) -> Option<String> {
+    const FIRST_OF_1904: f64 = 1462.0;
+    let days = number.parse::<f64>().ok()? + if counts_from_1904 { FIRST_OF_1904 } else { 0.0 };
+    let days = Some(days).filter(|days| (61.0..2_958_466.0).contains(days))?;
     let epoch = NaiveDate::from_ymd_opt(1899, 12, 30)?.and_time(NaiveTime::MIN);
     let time = epoch + TimeDelta::seconds((days * 86_400.0).round() as i64);
     Some(if days.fract() == 0.0 { time.date().to_string() } else { time.to_string() })

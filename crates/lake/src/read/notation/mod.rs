@@ -29,6 +29,9 @@ pub struct Notation {
     /// Whether texts are written as [formulas](formula_text).
     #[serde(default)]
     pub has_formulas: bool,
+    /// Whether serial numbers of days do so. Each workbook says that for itself.
+    #[serde(skip)]
+    pub counts_from_1904: bool,
 }
 
 /// A file that is made for Excel writes `="01234"`, so that it keeps the zero.
@@ -74,8 +77,12 @@ impl Notation {
             Some(date) if date.has_short_year && !self.has_short_years => None,
             Some(date) if date.may_be_span && !self.has_short_offsets => None,
             Some(date) => date.iso(self.dates),
-            None if self.dates == Some(DateStyle::Serial) => dates::from_serial(&self.number(value)?),
-            None => None,
+            None => self.serial(&self.number(value)?),
         }
+    }
+
+    /// The same for a number in its plain spelling.
+    pub fn serial(&self, number: &str) -> Option<String> {
+        dates::from_serial(number, self.counts_from_1904).filter(|_| self.dates == Some(DateStyle::Serial))
     }
 }

@@ -1,14 +1,12 @@
 //! Reading a query from projections, and finding the projections that it would like to have.
 //!
 //! ```text
-//! edges        the joins of a block that a projection could have made beforehand
 //! substitute   the projections that have all that a query needs of some of its tables, put in their place
 //! cost         which of the resulting plans is the cheapest
 //! wish         the projections that would serve a query best
 //! ```
 
 mod cost;
-mod edges;
 mod substitute;
 mod wish;
 

@@ -12,7 +12,7 @@ use ballpark_sql::columns::Inputs;
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
 
-use super::edges::{Edge, Needs, blocks, edges};
+use crate::online::edges::{Edge, Needs, blocks, edges};
 use crate::online::flatten::Block;
 use crate::online::scope::Scope;
 
@@ -74,6 +74,9 @@ impl Fitting<'_> {
         if definition.sources().nth(source) != Some(&scope.facts(input).table.name) {
             return None;
         }
+        if definition.is_dealt() {
+            return Some(Vec::new());
+        }
         let mut joins = Vec::new();
         for (child, join) in (1..).zip(&definition.joins).filter(|(_, join)| join.parent == source) {
             let free = edges(self.block, input, scope).into_iter().filter(|it| taken >> it.child & 1 == 0);
@@ -84,7 +87,7 @@ impl Fitting<'_> {
             joins.extend(fitting.into_iter().flatten());
             taken = joins.iter().fold(taken, |taken, (_, edge)| taken | 1 << edge.child);
         }
-        let needed = self.needs.columns(input, joins.iter().map(|(_, edge)| edge).chain(by));
+        let needed = self.needs.names(input, joins.iter().map(|(_, edge)| edge).chain(by));
         needed.into_iter().all(|column| definition.position(&(source, column)).is_some()).then_some(joins)
     }
 }
@@ -106,7 +109,11 @@ impl Substitution {
 
     pub fn explain(&self, inputs: &[Input]) -> String {
         let aliases = self.sources().map(|(_, input)| &inputs[input].alias).join(", ");
-        let joined = if self.joins.is_empty() { "" } else { ", already joined," };
+        let joined = match self.joins.is_empty() {
+            _ if self.projection.definition.is_dealt() => ", dealt at random,",
+            true => "",
+            false => ", already joined,",
+        };
         format!("take {aliases}{joined} from projection {}", self.projection.name)
     }
 
@@ -115,6 +122,12 @@ impl Substitution {
             return block.attached.iter_mut().for_each(|it| self.apply(&mut it.block, inputs, scope));
         }
         let Projection { definition, stored, .. } = &*self.projection;
+        if definition.is_dealt() {
+            let facts = scope.facts_mut(self.root);
+            (facts.is_dealt, facts.is_order_hidden) = (true, true);
+            facts.former_shard_key = Arc::make_mut(&mut facts.table).shard_key.take();
+            return;
+        }
         let mut names =
             (0..stored.schema.fields().len()).map(|at| format!("{}.{at}", stored.name)).collect_vec();
         let mut never_null = Vec::new();
@@ -135,7 +148,8 @@ impl Substitution {
             }
         }
         scope.replace_input(self.root, stored, names);
-        scope.facts_mut(self.root).never_null = never_null;
+        let facts = scope.facts_mut(self.root);
+        (facts.never_null, facts.is_order_hidden) = (never_null, true);
         inputs[self.root] = Input::new(inputs[self.root].alias.clone(), stored);
 
         for (source, Edge { child, is_inner, keys }) in &self.joins {

@@ -1,24 +1,26 @@
 //! The projections that would serve a query best.
 //!
-//! From each large table, every join is followed in which a row has one partner at most. Those are made beforehand, and the
-//! rows are dealt at random. If two large tables are still to be joined, on a key with few rows, both are sharded by it.
+//! From each large table, every join is followed in which a row has one partner at most. Those that a widening does not serve are
+//! made beforehand, and the rows are dealt at random, which takes no copy if there is no such join. If two large tables are still to be joined, on a key with few rows, both are sharded by it.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use ballpark_catalog::{Prejoin, ProjectionDefinition, SourceColumn};
+use ballpark_catalog::{Prejoin, ProjectionDefinition, Snapshot, SourceColumn};
 use ballpark_sql::columns::Inputs;
-use ballpark_sql::{Input, Planned, obstacle, substitute};
+use ballpark_sql::{Edition, Input, Planned, obstacle, substitute};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 
-use super::edges::{Edge, Needs, blocks, edges};
 use crate::online::by_key::grouping_of;
+use crate::online::edges::{Edge, Needs, blocks, edges};
 use crate::online::flatten::{Block, Flattener, equality};
-use crate::online::ranges;
 use crate::online::scope::Scope;
 use crate::online::summary::LEAST_KEYS;
+use crate::online::{ranges, widen};
+use crate::{Avoided, Way};
 
 /// A smaller table is soon read, however it is laid out.
 const LEAST_ROWS: u64 = 1_000_000;
@@ -30,17 +32,27 @@ const NEARLY_UNIQUE: f64 = 0.7;
 const MOST_KEY_ROWS: f64 = 64.0;
 /// Clustering by a column with fewer values would prune little.
 const LEAST_CLUSTERED_VALUES: f64 = 8.0;
+/// A copy is shuffled, laid out anew, and emptied by each UPDATE. It is not worth that for a filter that keeps more of
+/// its column's range than this.
+const MOST_KEPT_SHARE: f64 = 0.25;
 
 /// Whether a table is known to have a value twice in these columns.
 pub type Repeats<'a> = &'a dyn Fn(&str, &[&String]) -> bool;
 
 /// For each aggregate over a join of tables.
-pub fn wishes(plan: &LogicalPlan, inputs: &[Input], repeats: Repeats) -> Vec<ProjectionDefinition> {
+pub fn wishes(
+    plan: &LogicalPlan,
+    inputs: &[Input],
+    (snapshot, avoided): (&Snapshot, &Avoided),
+    repeats: Repeats,
+) -> Vec<ProjectionDefinition> {
     let (mut wishes, mut inner) = (Vec::new(), Vec::new());
     _ = plan.apply_with_subqueries(|node| {
         let LogicalPlan::Aggregate(aggregate) = node else { return Ok(TreeNodeRecursion::Continue) };
         inner.extend(grouping_of(&aggregate.input).cloned());
-        if let Ok((block, above, scope)) = flattened(&aggregate.input, &node.expressions(), inputs) {
+        if let Ok((block, above, scope)) =
+            flattened(&aggregate.input, &node.expressions(), inputs, Scope::on(snapshot, avoided))
+        {
             let together = kept_together(&above, inner.contains(aggregate), &scope);
             wishes.extend(of_block(&block, (&above, together), &scope, repeats));
         }
@@ -66,7 +78,7 @@ fn kept_together<'a>(above: &'a [Expr], is_inner: bool, scope: &Scope) -> Option
 /// The projection that a SELECT of plain columns and left joins describes, with its columns in the order given.
 pub fn defined_by(plan: &LogicalPlan, inputs: &[Input]) -> Planned<ProjectionDefinition> {
     let columns = plan.schema().columns().into_iter().map(Expr::Column).collect_vec();
-    let (block, columns, scope) = flattened(plan, &columns, inputs)?;
+    let (block, columns, scope) = flattened(plan, &columns, inputs, Scope::default())?;
     let ([root], []) = (&block.tables[..], &block.predicates[..]) else {
         return obstacle("it must keep every row of its table: use LEFT JOIN, and no WHERE");
     };
@@ -81,11 +93,15 @@ pub fn defined_by(plan: &LogicalPlan, inputs: &[Input]) -> Planned<ProjectionDef
     }
 }
 
-fn flattened(rows: &LogicalPlan, above: &[Expr], inputs: &[Input]) -> Planned<(Block, Vec<Expr>, Scope)> {
+fn flattened(
+    rows: &LogicalPlan,
+    above: &[Expr],
+    inputs: &[Input],
+    mut scope: Scope,
+) -> Planned<(Block, Vec<Expr>, Scope)> {
     if inputs.len() > Inputs::BITS as usize {
         return obstacle("it reads too many tables");
     }
-    let mut scope = Scope::default();
     let (mut block, columns) = Flattener { inputs, scope: &mut scope }.rows(rows)?;
     block.tighten(&scope);
     let above = above.iter().map(|expr| substitute(expr, rows.schema(), &columns)).try_collect()?;
@@ -102,12 +118,16 @@ fn of_block(
     let is_prejoined = |edge: &Edge| {
         let (table, keys) = (&scope.facts(edge.child).table, edge.keys.iter().map(|key| &key.columns.1));
         let columns = keys.clone().filter_map(|name| table.schema.index_of(name).ok()).unique();
-        let values: f64 = columns.map(|at| table.distinct[at].count()).product();
+        let columns = columns.collect_vec();
+        let values: f64 = columns.iter().map(|&at| table.distinct[at].count()).product();
         table.rows() >= LEAST_PARTNER_ROWS
             && values >= NEARLY_UNIQUE * table.rows() as f64
+            && !scope.is_known_to_repeat(&Edition::of(table), &columns)
             && !repeats(&table.name, &keys.collect_vec())
     };
-    let (mut taken, mut trees) = (0, Vec::new());
+    let (widened, indexes) = at_best(whole, above, scope, &is_prejoined);
+    let served = widened.iter().flat_map(|tree| &tree.partners).map(|partner| 1 << partner.edge.child);
+    let (mut taken, mut trees) = (served.sum::<Inputs>(), Vec::new());
     for block in blocks(whole) {
         for &root in block.tables.iter().sorted_by_key(|&&root| Reverse(rows(root))) {
             if taken >> root & 1 == 0 && rows(root) >= LEAST_ROWS {
@@ -123,15 +143,67 @@ fn of_block(
     }
     let wish = |(tree, shard_key): (&Tree, Option<SourceColumn>)| {
         let columns = tree.inputs.iter().enumerate().flat_map(|(source, &input)| {
-            let names = needs.columns(input, tree.joins.iter().map(|(_, edge)| edge));
+            let names = needs.names(input, tree.joins.iter().map(|(_, edge)| edge));
             names.into_iter().map(move |name| (source, name))
         });
         let cluster_by = tree.cluster_by(&filtered);
         let wish =
             ProjectionDefinition { shard_key, cluster_by, ..tree.definition(columns.collect(), scope) };
-        (!wish.columns.is_empty() && tree.gains_from(&wish, scope)).then_some(wish)
+        let facts = scope.facts(tree.inputs[0]);
+        let is_sampled = tree.inputs[0] == trees[0].inputs[0];
+        // A join may single out rows, which are then scattered even if a load has shuffled them.
+        let is_scattered = facts.is_unshuffled() || whole.inputs().count_ones() > 1;
+        match tree.gains_from(&wish, &filtered) {
+            _ if wish.columns.is_empty() => None,
+            true => Some(wish),
+            false => (is_sampled && wish.shard_key.is_none() && is_scattered)
+                .then(|| ProjectionDefinition::dealt(wish.table)),
+        }
     };
-    trees.iter().zip(shard_keys).filter_map(wish).collect()
+    trees.iter().zip(shard_keys).filter_map(wish).chain(indexes).collect()
+}
+
+/// The joins that become columns once the largest table is dealt, and once each partner that is too large for every worker
+/// has an *index*: a copy of itself that is sharded by its key, in which that can be sought. Those indexes come second.
+fn at_best(
+    whole: &Block,
+    above: &[Expr],
+    scope: &Scope,
+    is_unique: &dyn Fn(&Edge) -> bool,
+) -> (Vec<widen::Tree>, Vec<ProjectionDefinition>) {
+    let Some(&largest) = whole.tables.iter().max_by_key(|&&input| scope.facts(input).table.rows()) else {
+        return Default::default();
+    };
+    let mut hoped = scope.clone();
+    let mut reshard = |input, key| Arc::make_mut(&mut hoped.facts_mut(input).table).shard_key = key;
+    reshard(largest, None);
+    let index_key = |Edge { child, keys, .. }: &Edge| {
+        let (table, keys) = (&scope.facts(*child).table, keys.iter().map(|key| key.numbers.1));
+        let best = keys.clone().max_by_key(|&key| table.distinct[key].count() as u64);
+        best.filter(|_| keys.clone().all(|key| Some(key) != table.shard_key))
+    };
+    for edge in edges(whole, largest, scope).iter().filter(|edge| is_unique(edge)) {
+        index_key(edge).into_iter().for_each(|key| reshard(edge.child, Some(key)));
+    }
+    let trees = widen::trees(whole, above, &hoped);
+    let stored = trees.iter().flat_map(|tree| &tree.partners).filter(|partner| partner.way == Way::Stored);
+    let index = |edge: &Edge| {
+        let table = &scope.facts(edge.child).table;
+        // With every column, no new question has it built again.
+        let columns = table.schema.fields().iter().map(|field| (0, field.name().clone())).collect_vec();
+        let [shard_key, cluster_by] =
+            [Some(index_key(edge)?), table.time_column].map(|at| Some(columns[at?].clone()));
+        Some(ProjectionDefinition {
+            table: table.name.clone(),
+            joins: Vec::new(),
+            columns,
+            shard_key,
+            cluster_by,
+        })
+    };
+    let is_large = scope.facts(largest).table.rows() >= LEAST_ROWS;
+    let indexes = stored.filter(|_| is_large).filter_map(|partner| index(&partner.edge)).collect();
+    (trees, indexes)
 }
 
 /// For each tree. The first is the largest, and the others follow the first key that suits it.
@@ -222,16 +294,17 @@ impl Tree {
         self.column(column, scope)
     }
 
-    /// Whether it is any better than the table as it lies.
+    /// Whether it is any better than the table as it lies, or dealt.
     fn gains_from(&self, wish: &ProjectionDefinition, scope: &Scope) -> bool {
         let facts = scope.facts(self.inputs[0]);
         let own = |column: Option<usize>| column.and_then(|at| self.column(&facts.columns[at], scope));
-        let is_resharded = match wish.shard_key {
-            Some(_) => wish.shard_key != own(facts.table.shard_key),
-            None => facts.has_long_keys(),
+        let is_resharded = wish.shard_key.is_some() && wish.shard_key != own(facts.table.shard_key);
+        let is_narrow = |&at: &usize| {
+            let width = |(low, high): (i64, i64)| high as f64 - low as f64 + 1.0;
+            let ranges = facts.range(at).zip(facts.stored_range(at));
+            ranges.is_some_and(|(kept, all)| width(kept) <= MOST_KEPT_SHARE * width(all))
         };
-        !wish.joins.is_empty()
-            || is_resharded
-            || wish.cluster_by.is_some() && facts.table.time_column.is_none()
+        let prunes = facts.stated.keys().find(|&&at| own(Some(at)) == wish.cluster_by).is_some_and(is_narrow);
+        !wish.joins.is_empty() || is_resharded || prunes && facts.table.time_column.is_none()
     }
 }

@@ -1,12 +1,10 @@
 //! Expressions over one row of one table.
 
-use std::sync::Arc;
-
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use ballpark_catalog::{Definition, Snapshot, Table};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::dialect::{mend_floats, quicken};
-use ballpark_sql::{Scalar, in_turn, parse};
+use ballpark_sql::{Scalar, in_turn, parse, quoted};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -18,12 +16,24 @@ use crate::Statement;
 
 /// A condition on rows with these columns. It is never NULL.
 pub fn condition(sql: &str, schema: SchemaRef) -> Result<Scalar> {
-    let table = Table::new(
-        0,
-        Definition { name: "t".into(), schema: schema.clone(), shard_key: None, time_column: None },
-    );
-    let snapshot = Snapshot { tables: [("t", Arc::new(table))].into_iter().collect(), ..Snapshot::default() };
-    bind_condition(&expressions(&[sql.into()], "t", &snapshot)?[0], &schema)
+    Ok(over_row(&[], Some(sql), "t", schema, &Snapshot::default())?.1.expect("a condition was given"))
+}
+
+/// Values, and perhaps a condition, for rows with these columns that go by this name. Of the snapshot, only its
+/// session's clock counts.
+pub(super) fn over_row(
+    values: &[String],
+    condition: Option<&str>,
+    name: &str,
+    schema: SchemaRef,
+    snapshot: &Snapshot,
+) -> Result<(Vec<Scalar>, Option<Scalar>)> {
+    let table = Definition { name: "t".into(), schema: schema.clone(), shard_key: None, time_column: None };
+    let texts = values.iter().cloned().chain(condition.map(String::from)).collect_vec();
+    let from = format!("t AS {}", quoted(name));
+    let planned = expressions(&texts, &from, &snapshot.with_only(Table::new(0, table)))?;
+    let condition = planned.get(values.len()).map(|it| bind_condition(it, &schema)).transpose()?;
+    Ok((planned[..values.len()].iter().map(|it| bind(it, &schema)).try_collect()?, condition))
 }
 
 /// A column of the type that SQL calls by this name.
@@ -32,7 +42,7 @@ pub fn column_of_type(name: &str) -> Result<Field> {
         Ok(Statement::CreateTable { schema, .. }) => Ok(schema.field(0).clone()),
         _ => {
             let types = "BOOLEAN, INTEGER, BIGINT, DOUBLE, DECIMAL(12,2), DATE, TIMESTAMP, TIME, VARCHAR, UUID or JSON";
-            Err(Error::user("bad_request", format!("{name} is not a type such as {types}")))
+            Err(Error::user(Code::BadRequest, format!("{name} is not a type such as {types}")))
         }
     }
 }
@@ -44,7 +54,7 @@ pub(super) fn expressions(texts: &[String], from: &str, snapshot: &Snapshot) -> 
     let refusal = || {
         let advice = "look the values up first, and list them";
         Error::user(
-            "unsupported",
+            Code::Unsupported,
             format!("this may use only one row's columns, and no subquery or aggregate; {advice}"),
         )
     };
@@ -67,7 +77,7 @@ pub(super) fn expressions(texts: &[String], from: &str, snapshot: &Snapshot) -> 
     if matches!(scan, LogicalPlan::Projection(ahead) if ahead.expr.iter().any(Expr::is_volatile)) {
         let message =
             "here a random value under BETWEEN, IN or COALESCE would be drawn twice; store it first";
-        return Err(Error::user("unsupported", message));
+        return Err(Error::user(Code::Unsupported, message));
     }
     if !matches!(scan, LogicalPlan::TableScan(_))
         || projection.expr.len() != texts.len()
@@ -94,12 +104,12 @@ pub(super) fn bind(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {
 
 pub(super) fn bind_condition(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> {
     if !matches!(expr.get_type(&DFSchema::try_from(schema.clone())?)?, DataType::Boolean | DataType::Null) {
-        return Err(Error::user("bad_sql", "the condition must be true or false, as in amount > 0"));
+        return Err(Error::user(Code::BadSql, "the condition must be true or false, as in amount > 0"));
     }
     // It is evaluated once to find the segments, and again to rewrite them, or on each attempt at a load.
     if expr.is_volatile() {
         return Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             "the condition calls a function that gives a new value each time",
         ));
     }

@@ -4,45 +4,81 @@
 //! reads the same when it is spelled again from the parts that are understood, so no clause can be ignored.
 
 mod alter;
+mod conflict;
+mod copy;
+mod filter;
 mod formulas;
+mod merge;
 mod rows;
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::{FieldRef, Schema};
-use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View};
-use ballpark_error::{Error, Result};
-use ballpark_sql::{Typed, parse, views};
+use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View, personal_schema_of};
+use ballpark_error::{Code, Error, Result};
+use ballpark_sql::{Typed, parse, qualified, views};
 use ballpark_storage::{LogicalType, stored_like, stored_schema};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
+pub(super) use self::alter::default_of;
 pub use self::alter::with_units;
+pub use self::copy::TextColumns;
 pub use self::formulas::{column_of_type, condition};
-use super::definitions::{self, target};
-use crate::{ExactPlan, Write, paths};
+pub(super) use self::rows::writable;
+use super::definitions::{self, new_target, target};
+use super::primary_key;
+use crate::{CorrectionPlan, ExactPlan, Write, paths};
 
 pub fn is_one(statement: &ast::Statement) -> bool {
     use ast::Statement::*;
     match statement {
         CreateTable(create) => create.query.is_some(),
         Drop { object_type, .. } => *object_type == ObjectType::View,
-        other => matches!(other, Delete(_) | Update(_) | Insert(_) | AlterTable(_) | CreateView(_)),
+        other => {
+            matches!(
+                other,
+                Delete(_) | Update(_) | Insert(_) | Merge(_) | Truncate(_) | AlterTable(_) | CreateView(_)
+            )
+        }
     }
 }
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
-    let mut statement = parse::as_written(sql)?;
+    let mut statement = qualified(parse::as_written(sql)?, snapshot)?;
     // The parts are about to be written out and parsed again.
     parse::make_printable(&mut statement);
     if !parse::as_written(&statement.to_string()).is_ok_and(|again| again == statement) {
-        return Err(Error::user("unsupported", "this statement cannot be put as a query; add parentheses"));
+        return Err(Error::user(
+            Code::Unsupported,
+            "this statement cannot be put as a query; add parentheses",
+        ));
     }
     if !matches!(statement, ast::Statement::CreateView(_)) {
         ballpark_sql::require_unrounded_constants(&statement)?;
     }
     Ok(match &statement {
+        ast::Statement::Delete(delete) if let Some(write) = merge::delete(delete, snapshot)? => write,
+        ast::Statement::Update(update) if let Some(write) = merge::update(update, snapshot)? => write,
+        ast::Statement::Merge(merge) => merge::merge(merge, snapshot)?,
+        ast::Statement::Insert(insert) if let Some(ast::OnInsert::OnConflict(action)) = &insert.on => {
+            conflict::insert(insert, action, snapshot)?
+        }
         ast::Statement::Delete(delete) => rows::delete(delete, snapshot)?,
         ast::Statement::Update(update) => rows::update(update, snapshot)?,
         ast::Statement::Insert(insert) => rows::insert(insert, snapshot)?,
+        ast::Statement::Truncate(truncate) => match plan(&as_delete(truncate)?, snapshot)? {
+            Write::Correct(plan) => Write::Correct(CorrectionPlan { forgets_files: true, ..plan }),
+            other => other,
+        },
+        ast::Statement::AlterTable(alter) if let Some(write) = primary_key::altered(alter, snapshot) => {
+            require_same(
+                alter,
+                &format!("ALTER TABLE {} {}", alter.name, alter.operations[0]),
+                "ALTER TABLE name ...",
+            )?;
+            write?
+        }
         ast::Statement::AlterTable(alter) => alter::plan(alter, snapshot)?,
         ast::Statement::CreateTable(create) => create_table_as(create, snapshot)?,
         ast::Statement::CreateView(create) => create_view(create, sql, snapshot)?,
@@ -61,13 +97,25 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     })
 }
 
+/// A DELETE with no condition reads no row either. There are no sequences or foreign keys for the options to speak of.
+fn as_delete(truncate: &ast::Truncate) -> Result<String> {
+    match &truncate.table_names[..] {
+        [table] if truncate.partitions.is_none() && truncate.on_cluster.is_none() && !truncate.if_exists => {
+            Ok(format!("DELETE FROM {}", table.name))
+        }
+        _ => Err(unsupported("TRUNCATE [TABLE] name, of one table at a time")),
+    }
+}
+
 fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
-    let name = target(&create.name, snapshot)?;
-    let is_plain = !(create.external || create.temporary || create.or_replace) && create.columns.is_empty();
+    let name = new_target(&create.name, create.temporary, snapshot)?;
+    let is_plain = !create.external && create.columns.is_empty();
     let Some(query) = create.query.as_ref().filter(|_| is_plain && create.constraints.is_empty()) else {
         return Err(unsupported("CREATE TABLE [IF NOT EXISTS] name [WITH (options)] AS SELECT ..."));
     };
-    if let Err(error) = snapshot.require_unused(&name) {
+    if !(create.or_replace && snapshot.tables.contains_key(&name))
+        && let Err(error) = snapshot.require_unused(&name)
+    {
         return if create.if_not_exists {
             Ok(Write::Nothing { outcome: format!("{name} exists") })
         } else {
@@ -79,23 +127,27 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     let schema = stored_schema(&Schema::new(Vec::from_iter(rows.schema.fields().iter().map(stored))))?;
     let (shard_key, time_column) = definitions::layout(create, &schema)?;
     let closing = closing_copy(&name, query, snapshot)?;
-    Ok(Write::Append {
-        table: Definition { name, schema, shard_key, time_column },
-        rows,
-        creates: true,
-        if_not_exists: create.if_not_exists,
-        closing,
-    })
+    let table = Definition { name, schema, shard_key, time_column };
+    let replacement = definitions::replacement(create, &table, snapshot)?;
+    let if_not_exists = create.if_not_exists;
+    Ok(Write::Append { table, rows, creates: true, if_not_exists, closing, replacement })
+}
+
+/// The tables and views whose grants bind a copy of the query's rows. A personal table is its owner's to share.
+fn shared_sources(query: &ast::Query, snapshot: &Snapshot) -> BTreeSet<String> {
+    let mut sources = views::grants_needed(query, snapshot);
+    sources.retain(|source| personal_schema_of(source).is_none());
+    sources
 }
 
 /// What keeps a new table from those who could not run its query. Only an admin changes grants, since they outlive the table.
 fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<Vec<AccessChange>> {
-    let changes = snapshot.latest_access().closing_copy(name, &views::grants_needed(query, snapshot));
+    let changes = snapshot.latest_access().closing_copy(name, &shared_sources(query, snapshot));
     match snapshot.limited_viewer() {
         Some(who) if !changes.is_empty() => {
             let why = "it would have readers who may not read what it is made of";
             let advice = format!("an admin can make it, or first give the name {name} the grants of that");
-            Err(Error::user("forbidden", format!("{who} may not create {name}: {why}; {advice}")))
+            Err(Error::user(Code::Forbidden, format!("{who} may not create {name}: {why}; {advice}")))
         }
         _ => Ok(changes),
     }
@@ -103,14 +155,14 @@ fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<V
 
 /// Rows go only where everybody who can then read them could have run their query.
 fn require_no_new_readers(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<()> {
-    let sources = views::grants_needed(query, snapshot);
+    let sources = shared_sources(query, snapshot);
     let Some(closed) = sources.iter().find(|source| snapshot.has_other_readers(name, source)) else {
         return Ok(());
     };
     let why = format!("some who may read {name} may not read {closed}, so its rows cannot go there");
     let advice =
         format!("an admin can close {name} as far, or else share those rows by a view to select from");
-    Err(Error::user("forbidden", format!("{why}; {advice}")))
+    Err(Error::user(Code::Forbidden, format!("{why}; {advice}")))
 }
 
 fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Result<Write> {
@@ -122,7 +174,13 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let understood = format!("CREATE {replace}VIEW {unless}{name}{columns} AS {query}");
     require_same(create, &understood, "CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...")?;
 
-    let name = target(name, snapshot)?;
+    let name = new_target(name, false, snapshot)?;
+    if views::names_in(&query.to_string()).iter().chain([&name]).any(|it| personal_schema_of(it).is_some()) {
+        return Err(Error::user(
+            Code::Unsupported,
+            "a view cannot be private or temporary, nor read a table that is",
+        ));
+    }
     if *if_not_exists && snapshot.views.contains_key(&name) {
         return Ok(Write::Nothing { outcome: format!("{name} exists") });
     }
@@ -149,11 +207,11 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     // A query of the view has one view more than the view's own text.
     let reading = parse::parse(&format!("SELECT 1 FROM {}", ballpark_sql::quoted(&name)))?;
     if let Err(error) = typed(reading, &Snapshot { viewpoint: None, ..with_it.clone() })
-        && error.code == "too_large"
+        && error.code == Code::TooLarge
     {
         let advice = "store one of the views that it reads as a table";
         return Err(Error::user(
-            "too_large",
+            Code::TooLarge,
             format!("no query could read {name}, with all the views in it; {advice}"),
         ));
     }
@@ -172,7 +230,7 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
 fn typed(statement: ast::Statement, snapshot: &Snapshot) -> Result<Typed<'_>> {
     match statement {
         ast::Statement::Query(query) => Typed::new(query, "", snapshot),
-        _ => Err(Error::user("bad_sql", "this must be a SELECT")),
+        _ => Err(Error::user(Code::BadSql, "this must be a SELECT")),
     }
 }
 
@@ -185,5 +243,5 @@ fn require_same(statement: &impl ToString, understood: &str, form: &str) -> Resu
 }
 
 fn unsupported(form: &str) -> Error {
-    Error::user("unsupported", format!("this statement has more than is supported, which is {form}"))
+    Error::user(Code::Unsupported, format!("this statement has more than is supported, which is {form}"))
 }

@@ -1,29 +1,27 @@
 //! DELETE, UPDATE and INSERT.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use ballpark_catalog::{Projection, Snapshot, Stored, Table};
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{Projection, Snapshot, Table};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::dialect::{Lossless, Spelling};
 use ballpark_sql::shorthand::{call_on, fill, label};
 use ballpark_sql::{IN_UTC, Scalar, TimeKind, parse, quoted};
 use ballpark_sql::{capitals, normalize, type_name};
-use ballpark_storage::{LogicalType, SegmentId};
+use ballpark_storage::{ColumnDefault, LogicalType};
 use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, ScalarUDF, binary_expr, ident};
+use datafusion::logical_expr::{Expr, ScalarUDF, ident};
 use datafusion::sql::sqlparser::ast::{
-    self, AssignmentTarget, CastKind, Delete, FromTable, Insert, ObjectName, SetExpr, TableFactor,
-    TableObject, TableWithJoins, Update,
+    self, Assignment, AssignmentTarget, CastKind, Delete, FromTable, Insert, ObjectName, SetExpr,
+    TableFactor, TableObject, TableWithJoins, Update,
 };
 use itertools::Itertools;
 
+use super::filter::filter_of;
 use super::formulas::{bind, bind_condition, expressions};
 use super::{exactly, require_same, typed, unsupported};
-use crate::online::segments_of;
 use crate::statements::definitions::target;
 use crate::write::unchanged;
 use crate::{CorrectionPlan, Rewrite, Write};
@@ -43,21 +41,34 @@ pub fn update(update: &Update, snapshot: &Snapshot) -> Result<Write> {
         format!("UPDATE {from} SET {}{}", assignments.iter().join(", "), where_clause(selection));
     require_same(update, &understood, FORM)?;
     let table = table_of(from, snapshot)?;
-    let mut values = Vec::new();
-    for assignment in assignments {
-        let AssignmentTarget::ColumnName(name) = &assignment.target else { return Err(unsupported(FORM)) };
-        let at = column_of(table, name)?;
-        if table.shard_key == Some(at) {
-            let advice = "INSERT the rows with their new key, and DELETE the old ones";
-            return Err(Error::user(
-                "unsupported",
-                format!("the shard key {name} decides where a row is kept; {advice}"),
-            ));
-        }
-        values.push((at, cast_for(&assignment.value, table.schema.field(at))));
-    }
-    require_distinct(values.iter().map(|(at, _)| *at), table)?;
+    let values = assigned(table, assignments, ToString::to_string)?.into_iter();
+    let values = values.map(|(at, value)| (at, cast_for(&value, table.schema.field(at)))).collect();
     correction(from, selection, Some(values), snapshot)
+}
+
+/// The columns that a SET names, each with its value as `spell` has it.
+pub(super) fn assigned(
+    table: &Table,
+    assignments: &[Assignment],
+    spell: impl Fn(&ast::Expr) -> String,
+) -> Result<Vec<(usize, String)>> {
+    let mut values = Vec::new();
+    for Assignment { target, value } in assignments {
+        let (names, given) = match (target, value) {
+            (AssignmentTarget::ColumnName(name), value) => {
+                (std::slice::from_ref(name), std::slice::from_ref(value))
+            }
+            (AssignmentTarget::Tuple(names), ast::Expr::Tuple(given)) if names.len() == given.len() => {
+                (&names[..], &given[..])
+            }
+            _ => return Err(unsupported("SET column = value, or SET (column, ...) = (value, ...)")),
+        };
+        for (name, value) in names.iter().zip(given) {
+            let at = column_of(table, name)?;
+            values.push((at, default_in(value, table.schema.field(at)).unwrap_or_else(|| spell(value))));
+        }
+    }
+    require_distinct(values.iter().map(|(at, _)| *at), table).map(|()| values)
 }
 
 pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
@@ -78,7 +89,7 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
         given.extend(0..table.schema.fields().len());
     }
     let items = table.schema.fields().iter().enumerate().map(|(at, field)| {
-        let value = if given.contains(&at) { format!("given_{at}") } else { "NULL".into() };
+        let value = if given.contains(&at) { format!("given_{at}") } else { omitted(field) };
         format!("{} AS {}", cast_for(&value, field), quoted(field.name()))
     });
     let names = given.iter().map(|at| format!("given_{at}")).join(", ");
@@ -91,7 +102,7 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
             Ok(width) if width != given.len() => {
                 let advice = format!("name the columns, as in INSERT INTO {name} (a, b)");
                 Error::user(
-                    "bad_sql",
+                    Code::BadSql,
                     format!("{} columns need a value, and each row has {width}; {advice}", given.len()),
                 )
             }
@@ -105,6 +116,7 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
         creates: false,
         if_not_exists: false,
         closing: Vec::new(),
+        replacement: None,
     })
 }
 
@@ -120,6 +132,9 @@ fn cast_cells(rows: &mut SetExpr, columns: &[&Field]) -> Result<()> {
                 };
                 let guard = guard_for(column);
                 for cell in values.rows.iter_mut().filter_map(|row| row.content.get_mut(at)) {
+                    if let Some(default) = default_in(cell, column).and_then(|sql| fill(&sql, &[])) {
+                        *cell = default;
+                    }
                     if TimeKind::of(column) == TimeKind::Unmarked {
                         label(cell, IN_UTC.into());
                     }
@@ -163,16 +178,16 @@ fn correction(
 impl CorrectionPlan {
     fn of_rows(table: &Arc<Table>, condition: Option<Expr>, columns: Vec<Option<Scalar>>) -> Result<Self> {
         let bound = condition.as_ref().map(|it| bind_condition(it, &table.schema)).transpose()?;
-        let known_matches = condition.as_ref().map_or(Ok(HashMap::new()), |it| known_matches(table, it))?;
-        let rewrite = Some(Rewrite { schema: table.schema.clone(), condition: bound, columns });
-        Ok(Self { table: table.clone(), becomes: table.definition(), rewrite, known_matches, condition })
+        let filter = condition.as_ref().map(|it| filter_of(it, table)).transpose()?.unwrap_or_default();
+        let rewrite = Rewrite { schema: table.schema.clone(), condition: bound, columns };
+        Ok(Self { table: table.clone(), rewrite, filter, forgets_files: false, condition })
     }
 
     /// The same DELETE, if the projection has the columns of its condition, and the rows are nobody's partners there.
     pub fn for_projection(&self, Projection { definition, stored, .. }: &Projection) -> Option<Self> {
         let is_only_root = definition.sources().positions(|name| *name == self.table.name).eq([0]);
         let condition = self.condition.clone().filter(|it| !it.is_volatile())?;
-        self.rewrite.as_ref().filter(|rewrite| rewrite.deletes() && is_only_root)?;
+        (self.rewrite.deletes() && is_only_root).then_some(())?;
         let renamed = condition.transform(|node| match node {
             Expr::Column(column) => match definition.position(&(0, column.name)) {
                 Some(at) => Ok(Transformed::yes(ident(stored.schema.field(at).name()))),
@@ -184,49 +199,26 @@ impl CorrectionPlan {
     }
 }
 
-/// No row matches in a segment that the condition rules out. All do where each of its terms compares a column without NULLs
-/// to a constant, and the opposite of each is ruled out. That is what makes dropping old months free.
-fn known_matches(table: &Arc<Table>, condition: &Expr) -> Result<HashMap<SegmentId, u64>> {
-    let ids =
-        |segments: Vec<Arc<Stored>>| segments.iter().map(|stored| stored.info.id).collect::<HashSet<_>>();
-    let may_match = ids(segments_of(table, std::slice::from_ref(condition))?);
-    let mut may_fail = HashSet::new();
-    for term in split_conjunction(condition) {
-        may_fail.extend(match opposite(term) {
-            Some((column, opposite)) => {
-                let at = table.schema.index_of(column)?;
-                let with_nulls =
-                    table.segments.iter().filter(|stored| stored.info.columns.of(at).nulls > 0).cloned();
-                ids(with_nulls.chain(segments_of(table, &[opposite])?).collect())
-            }
-            None => ids(table.segments.iter().cloned().collect()),
-        });
-    }
-    let known = table.segments.iter().map(|stored| &stored.info).filter_map(|info| match info.id {
-        id if !may_match.contains(&id) => Some((id, 0)),
-        id => (!may_fail.contains(&id)).then_some((id, info.rows)),
-    });
-    Ok(known.collect())
-}
-
-/// Of a comparison between a column and a constant, with the column's name.
-fn opposite(term: &Expr) -> Option<(&str, Expr)> {
-    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = term else { return None };
-    let column = match left.as_ref() {
-        Expr::Cast(cast) => cast.expr.try_as_col(),
-        other => other.try_as_col(),
-    }?;
-    let is_order = matches!(op, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq);
-    let is_constant = right.as_literal().is_some_and(|value| !value.is_null());
-    let opposite = binary_expr(*left.clone(), op.negate()?, *right.clone());
-    (is_order && is_constant).then_some((&column.name, opposite))
-}
-
 fn where_clause(selection: &Option<ast::Expr>) -> String {
     selection.as_ref().map_or(String::new(), |condition| format!(" WHERE {condition}"))
 }
 
-fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
+/// The SQL of a column's value in a row that does not give it one.
+pub(super) fn omitted(column: &Field) -> String {
+    let default = ColumnDefault::of(column).unwrap_or_default();
+    // An instant is stored in UTC, whatever the session's zone.
+    let zone = if TimeKind::of(column).is_instant() { "Z" } else { "" };
+    default.text().map_or("NULL".into(), |text| format!("'{}{zone}'", text.replace('\'', "''")))
+}
+
+/// The same, if the value is the keyword DEFAULT.
+pub(super) fn default_in(value: &ast::Expr, column: &Field) -> Option<String> {
+    let is_keyword =
+        |word: &ast::Ident| word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default");
+    matches!(value, ast::Expr::Identifier(word) if is_keyword(word)).then(|| omitted(column))
+}
+
+pub(super) fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
     let mut value = value.to_string();
     if TimeKind::of(column) == TimeKind::Unmarked {
         value = format!("labelled({value}, '{IN_UTC}')");
@@ -247,6 +239,7 @@ fn guard_for(column: &Field) -> Option<ScalarUDF> {
     match (LogicalType::of(column), column.data_type()) {
         (Some(LogicalType::BareDecimal), _) => Some(Lossless::BareDecimal.into()),
         (Some(LogicalType::Instant), _) => None,
+        (Some(LogicalType::Json), _) => Some(Spelling::ForJson.into()),
         (_, DataType::Timestamp(..)) => Some(Spelling::ForColumn.into()),
         (Some(logical), _) => Spelling::canonical(logical).map(Into::into),
         (None, DataType::Float32) => Some(Lossless::Float.into()),
@@ -262,14 +255,14 @@ fn table_of<'a>(from: &TableWithJoins, snapshot: &'a Snapshot) -> Result<&'a Arc
         {
             writable(name, snapshot)
         }
-        _ => Err(Error::user("unsupported", "name one table to change, with no join")),
+        _ => Err(Error::user(Code::Unsupported, "name one table to change, with no join")),
     }
 }
 
 pub fn writable<'a>(name: &ObjectName, snapshot: &'a Snapshot) -> Result<&'a Arc<Table>> {
     match target(name, snapshot)? {
         view if snapshot.views.contains_key(&view) => {
-            Err(Error::user("unsupported", format!("{view} is a view; change the tables that it reads")))
+            Err(Error::user(Code::Unsupported, format!("{view} is a view; change the tables that it reads")))
         }
         table => snapshot.table(&table),
     }
@@ -280,15 +273,15 @@ pub fn column_of(table: &Table, name: &ObjectName) -> Result<usize> {
     parts.clone().try_for_each(|part| capitals::require_same_column(part, &table.schema))?;
     let name = parts.map(normalize).join(".");
     let unknown = |_| {
-        Error::user("unknown_column", format!("{} has no column {name}; DESCRIBE lists them", table.name))
+        Error::user(Code::UnknownColumn, format!("{} has no column {name}; DESCRIBE lists them", table.name))
     };
     table.schema.index_of(&name).map_err(unknown)
 }
 
-fn require_distinct(columns: impl Iterator<Item = usize>, table: &Table) -> Result<()> {
+pub(super) fn require_distinct(columns: impl Iterator<Item = usize>, table: &Table) -> Result<()> {
     match columns.duplicates().next() {
         Some(at) => Err(Error::user(
-            "bad_sql",
+            Code::BadSql,
             format!("the column {} is named twice", table.schema.field(at).name()),
         )),
         None => Ok(()),

@@ -4,46 +4,51 @@
 //! lengths it claims. Either would do harm here: a client that died would have half its load committed, and
 //! one message could take all the memory. So the framing is read here, and only the decoding is Arrow's.
 
+use std::path::PathBuf;
+use std::time::Duration;
+
 use arrow::array::RecordBatch;
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::SchemaRef;
 use axum::body::{Body, BodyDataStream};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::Fuse;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{Instant, interval_at, timeout};
 
-use crate::door::{Held, REQUEST_BYTES};
+use super::spill::Spill;
+use crate::door::{Held, REQUEST_BYTES, Room};
 use crate::http::STALL;
 use crate::ipc::{self, Decoder, malformed};
 
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// A batch takes some 50 bytes of it for each column.
 const MAX_METADATA_BYTES: usize = 16 << 20;
+/// How long a message that is still arriving may keep room for which another load waits.
+const PATIENCE: Duration = Duration::from_secs(2);
 const CONTINUATION: [u8; 4] = [0xff; 4];
 
 pub struct Reader {
-    body: Fuse<BodyDataStream>,
-    unread: Bytes,
+    chunks: Chunks,
     decoder: Decoder,
     held: Held,
     /// Of the last message. Its rows may have to wait for the load's turn.
-    room: Option<OwnedSemaphorePermit>,
+    room: Option<Room>,
+    spill_dir: PathBuf,
     /// How much has come before the schema's end. That has no turn, so it is counted like any request.
     head_bytes: Option<usize>,
 }
 
 impl Reader {
-    pub fn new(body: Body, held: Held) -> Self {
+    pub fn new(body: Body, held: Held, spill_dir: PathBuf) -> Self {
         let (unread, decoder, room) = Default::default();
         Self {
-            body: body.into_data_stream().fuse(),
-            unread,
+            chunks: Chunks { body: body.into_data_stream().fuse(), unread },
             decoder,
             held,
             room,
+            spill_dir,
             head_bytes: Some(REQUEST_BYTES),
         }
     }
@@ -61,7 +66,7 @@ impl Reader {
                 return Ok(Some(batch));
             }
         }
-        if self.refill().await? {
+        if self.chunks.refill().await? {
             Err(malformed("it goes on after its end-of-stream marker"))
         } else {
             Ok(None)
@@ -92,7 +97,7 @@ impl Reader {
         if length > MAX_MESSAGE_BYTES {
             let limit = MAX_MESSAGE_BYTES >> 20;
             return Err(Error::user(
-                "too_large",
+                Code::TooLarge,
                 format!("a batch is over {limit} MiB; send smaller batches"),
             ));
         }
@@ -108,19 +113,62 @@ impl Reader {
             }
         }
         let mut taken = MutableBuffer::with_capacity(length);
+        let (mut looks, mut may_spill) = (interval_at(Instant::now() + PATIENCE, PATIENCE), true);
         while taken.len() < length {
-            if !self.refill().await? {
-                return Err(Error::user("truncated", "the load ended before its end-of-stream marker"));
+            let outstayed = async {
+                let Some(room) = &self.room else { return std::future::pending().await };
+                looks.tick().await;
+                while !room.is_wanted() {
+                    looks.tick().await;
+                }
+            };
+            tokio::select! {
+                bytes = self.chunks.next(length - taken.len()) => taken.extend_from_slice(&bytes?),
+                () = outstayed, if may_spill => {
+                    (taken, may_spill) = (self.by_way_of_disk(taken, length).await?, false);
+                }
             }
-            taken.extend_from_slice(&self.unread.split_to(self.unread.len().min(length - taken.len())));
         }
         Ok(taken.into())
     }
 
+    /// Gives up its room until the rest has come, or the disk takes no more.
+    async fn by_way_of_disk(&mut self, taken: MutableBuffer, length: usize) -> Result<MutableBuffer> {
+        let Ok(mut spill) = Spill::of(&taken, self.spill_dir.clone()).await else { return Ok(taken) };
+        drop((taken, self.room.take()));
+        let mut unwritten = Bytes::new();
+        while spill.length < length && unwritten.is_empty() {
+            let bytes = self.chunks.next(length - spill.length).await?;
+            if spill.append(&bytes).await.is_err() {
+                unwritten = bytes;
+            }
+        }
+        self.room = self.held.room_for_rows(length).await;
+        let mut taken = spill.into_buffer(length).await?;
+        taken.extend_from_slice(&unwritten);
+        Ok(taken)
+    }
+}
+
+struct Chunks {
+    body: Fuse<BodyDataStream>,
+    unread: Bytes,
+}
+
+impl Chunks {
+    /// At least one byte. Nothing is lost if it is dropped while it waits.
+    async fn next(&mut self, most: usize) -> Result<Bytes> {
+        if !self.refill().await? {
+            return Err(Error::user(Code::Truncated, "the load ended before its end-of-stream marker"));
+        }
+        Ok(self.unread.split_to(self.unread.len().min(most)))
+    }
+
     /// Whether there is more to read.
     async fn refill(&mut self) -> Result<bool> {
-        let broken =
-            |why: &dyn std::fmt::Display| Error::transient("truncated", format!("the load broke off: {why}"));
+        let broken = |why: &dyn std::fmt::Display| {
+            Error::transient(Code::Truncated, format!("the load broke off: {why}"))
+        };
         while self.unread.is_empty() {
             match timeout(STALL, self.body.next()).await.map_err(|error| broken(&error))? {
                 Some(chunk) => self.unread = chunk.map_err(|error| broken(&error))?,
@@ -150,7 +198,8 @@ mod tests {
     async fn rows(bytes: &[u8]) -> Result<usize> {
         let chunks: Vec<Result<_>> = bytes.chunks(7).map(|chunk| Ok(chunk.to_vec())).collect();
         let held = crate::door::Door::new(Default::default()).arrive([127, 0, 0, 1].into()).hold();
-        let mut reader = Reader::new(Body::from_stream(futures::stream::iter(chunks)), held);
+        let mut reader =
+            Reader::new(Body::from_stream(futures::stream::iter(chunks)), held, std::env::temp_dir());
         let schema = reader.schema().await?;
         let mut rows = 0;
         while let Some(batch) = reader.batch(&schema).await? {
@@ -164,9 +213,13 @@ mod tests {
         let whole = stream();
         assert_eq!(rows(&whole).await, Ok(6));
         for length in 0..whole.len() {
-            assert_eq!(rows(&whole[..length]).await.unwrap_err().code, "truncated", "cut at {length}");
+            assert_eq!(
+                rows(&whole[..length]).await.unwrap_err().code.as_str(),
+                "truncated",
+                "cut at {length}"
+            );
         }
-        assert_eq!(rows(&whole.repeat(2)).await.unwrap_err().code, "malformed");
+        assert_eq!(rows(&whole.repeat(2)).await.unwrap_err().code.as_str(), "malformed");
     }
 
     #[tokio::test]

@@ -1,6 +1,8 @@
 //! The routes by which rows come in, and by which a load is taken back.
 
 mod ipc;
+mod spill;
+mod upload;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -14,9 +16,9 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Extension, Json, Router};
-use ballpark_catalog::{Provenance, staged_for};
-use ballpark_cluster::{Backup, Import, LoadRequest, Loaded, Publish, Role, Rows};
-use ballpark_error::{Error, Result};
+use ballpark_catalog::{Privilege, Provenance, staged_for};
+use ballpark_cluster::{Backup, Caller, Import, LoadRequest, Loaded, Publish, Role, Rows, Upsert};
+use ballpark_error::{Code, Error, Result};
 use ballpark_lake::{File, Places, Reading};
 use ballpark_storage::with_local_times;
 use futures::StreamExt;
@@ -26,6 +28,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{Authenticated, Refusal, STALL};
+use crate::delimited::csv_fields;
 use crate::door::Visitor;
 use crate::gateway::Gateway;
 
@@ -37,6 +40,7 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 pub fn routes() -> Router<Arc<Gateway>> {
     Router::new()
         .route("/v1/tables/{name}/load", post(load))
+        .route("/v1/tables/{name}/upload", post(upload::upload))
         .route("/v1/tables/{name}/import", post(import))
         .route("/v1/tables/{name}/publish", post(publish))
         .route("/v1/tables/{name}/sources", get(sources))
@@ -52,6 +56,18 @@ struct Options {
     since: Option<u64>,
     shard_key: Option<String>,
     time_column: Option<String>,
+    /// The names of its columns, as a line of CSV.
+    primary_key: Option<String>,
+    #[serde(default)]
+    upsert: bool,
+    version_column: Option<String>,
+    operation_column: Option<String>,
+    #[serde(default)]
+    whole_deletions: bool,
+    #[serde(default)]
+    compares_deletions: bool,
+    #[serde(default)]
+    mirrors: bool,
     load_id: Option<String>,
     staging: Option<String>,
     part_of: Option<String>,
@@ -71,14 +87,29 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         since,
         shard_key,
         time_column,
+        primary_key,
+        upsert,
+        version_column,
+        operation_column,
+        whole_deletions,
+        compares_deletions,
+        mirrors,
         load_id,
         staging,
         part_of,
         adds_columns,
         new_files_only,
         files_seen,
-    }) = options.map_err(|error| Error::user("bad_request", error.body_text()))?;
+    }) = options.map_err(|error| Error::user(Code::BadRequest, error.body_text()))?;
+    let is_upsert = upsert || version_column.is_some() || operation_column.is_some();
     Ok(LoadRequest {
+        upsert: is_upsert.then_some(Upsert {
+            version_column,
+            operation_column,
+            whole_deletions,
+            compares_deletions,
+            mirrors,
+        }),
         table,
         table_id,
         id_is_random,
@@ -91,8 +122,17 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         adds_columns,
         new_files_only,
         files_seen,
+        primary_key: primary_key.as_deref().map_or(Ok(Vec::new()), csv_fields)?,
         ..LoadRequest::default()
     })
+}
+
+/// Its stored name. A backup has those already.
+fn table_to_load(table: String, options: &Given, gateway: &Gateway, caller: &Caller) -> String {
+    let load_id =
+        options.as_ref().ok().and_then(|it| it.load_id.as_ref()).filter(|_| caller.role == Role::Admin);
+    let is_stored = load_id.is_some_and(|id| id.starts_with(Backup::LOAD_ID));
+    if is_stored { table } else { gateway.stored_name(&table, caller) }
 }
 
 async fn load(
@@ -103,18 +143,23 @@ async fn load(
     Extension(visitor): Extension<Arc<Visitor>>,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
-    let mut reader = ipc::Reader::new(body, visitor.hold());
+    let table = table_to_load(table, &options, &gateway, &caller);
+    let mut reader = ipc::Reader::new(body, visitor.hold(), gateway.coordinator.dir.clone());
     let reading = async {
-        caller.require(Role::Loader, "load")?;
+        if caller.role < Role::Loader {
+            gateway.require_loader(&caller, &table).await?;
+        }
         let request = request(table.clone(), options)?;
         request.load_id.as_deref().map_or(Ok(()), Backup::require_receipts)?;
         let schema = reader.schema().await?;
         let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
-        let schema = Arc::new(arrow::datatypes::Schema::new(with_local_times(&schema).fields().clone()));
-        Ok(LoadRequest { schema, files: files.unwrap_or_default(), ..request })
+        let sent = with_local_times(&schema);
+        let schema = Arc::new(arrow::datatypes::Schema::new(sent.fields().clone()));
+        Ok((LoadRequest { schema, files: files.unwrap_or_default(), ..request }, sent))
     };
-    let request = reading.await.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
-    let schema = request.schema.clone();
+    // The rows keep their schema's metadata, which says whether they are a backup's.
+    let (request, schema) =
+        reading.await.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
     let batches = async_stream::try_stream! {
         while let Some(batch) = reader.batch(&schema).await? {
             yield batch;
@@ -127,6 +172,9 @@ async fn load(
 pub struct ImportRequest {
     pub files: Vec<File>,
     pub reading: Arc<Reading>,
+    /// For a backup's segments: the files that count as loaded into the table, in place of those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sources: Option<BTreeMap<String, String>>,
 }
 
 /// The reply to an import is one of these a line, and ends with either of the last two.
@@ -145,14 +193,21 @@ async fn import(
     options: Given,
     body: Body,
 ) -> Result<Body, Refusal> {
+    let table = table_to_load(table, &options, &gateway, &caller);
     let asking = async {
-        caller.require(Role::Loader, "load")?;
-        Ok((request(table.clone(), options)?, json_body(body).await?))
+        caller.require(Role::Loader, "have the workers read files")?;
+        let (request, import): (_, ImportRequest) =
+            (request(table.clone(), options)?, json_body(body).await?);
+        if import.reading.is_of_a_backup() || import.sources.is_some() {
+            caller.require(Role::Admin, "have the workers read a backup")?;
+        }
+        Ok((request, import))
     };
-    let (request, ImportRequest { files, reading }) =
+    let (request, ImportRequest { files, reading, sources }) =
         asking.await.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
-    let request =
-        LoadRequest { schema: with_local_times(&reading.schema()), files: File::versions(&files), ..request };
+    let schema =
+        Arc::new(arrow::datatypes::Schema::new(with_local_times(&reading.schema()).fields().clone()));
+    let request = LoadRequest { schema, files: sources.unwrap_or_else(|| File::versions(&files)), ..request };
     let bytes_read = Arc::new(AtomicU64::new(0));
     let import = Rows::Imported(Import { files, reading, bytes_read: bytes_read.clone() });
     let lines = async_stream::stream! {
@@ -173,13 +228,18 @@ async fn publish(
     Path(table): Path<String>,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
+    let table = gateway.stored_name(&table, &caller);
     let mut audit = gateway.audit(&caller, "publish", &table);
     let cancellation = audit.watch_commit();
     let publishing = async {
         gateway.require_loader(&caller, &table).await?;
         let request: Publish = json_body(body).await?;
         if request.replacing.is_some() {
-            caller.require(Role::Admin, "replace rows")?;
+            caller.require_privileges(
+                &gateway.coordinator.catalog.known().access,
+                &table,
+                &[Privilege::Delete],
+            )?;
         }
         gateway.coordinator.publish(&table, request, &caller, &cancellation).await
     };
@@ -212,6 +272,7 @@ async fn sources(
     Path(table): Path<String>,
     Query(options): Query<BTreeMap<String, String>>,
 ) -> Result<Json<Sources>, Refusal> {
+    let table = gateway.stored_name(&table, &caller);
     // The command asks this first, and never sends a load that it refuses.
     let allowed = gateway.require_loader(&caller, &table).await;
     allowed.inspect_err(|error| gateway.audit(&caller, "load", staged_for(&table)).refused(error))?;
@@ -229,7 +290,11 @@ async fn sources(
             .get("load_id")
             .and_then(|id| coordinator.catalog.referenced().as_loaded(&table, id))
             .map(|it| it.schema),
-        allowed: coordinator.allowed_sources().clone(),
+        allowed: if caller.role < Role::Loader {
+            Places::default()
+        } else {
+            coordinator.allowed_sources().clone()
+        },
         workers: snapshot.workers.len(),
     }))
 }
@@ -239,11 +304,12 @@ async fn undo(
     Authenticated(caller): Authenticated,
     Path((table, load_id)): Path<(String, String)>,
 ) -> Result<Json<Value>, Refusal> {
+    let table = gateway.stored_name(&table, &caller);
     let mut audit = gateway.audit(&caller, "undo", &format!("{load_id} of {table}"));
     let cancellation = audit.watch_commit();
     let undoing = async {
         caller.require(Role::Admin, "undo a load")?;
-        gateway.coordinator.undo_load(&table, &load_id, &cancellation).await
+        gateway.coordinator.undo_load(&table, &load_id, &caller, &cancellation).await
     };
     let rows = audit.of(gateway.coordinator.change_unless_cut_off(undoing, &cancellation)).await?;
     Ok(Json(json!({ "rows": rows })))
@@ -251,12 +317,12 @@ async fn undo(
 
 pub(super) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T> {
     let body = timeout(STALL, axum::body::to_bytes(body, MAX_JSON_BYTES)).await;
-    let too_large = || Error::user("too_large", "the request's body is too long, or did not arrive");
+    let too_large = || Error::user(Code::TooLarge, "the request's body is too long, or did not arrive");
     from_json(&body.ok().and_then(|body| body.ok()).ok_or_else(too_large)?)
 }
 
 pub(super) fn from_json<T: DeserializeOwned>(text: &[u8]) -> Result<T> {
     serde_json::from_slice(text).map_err(|error| {
-        Error::user("bad_request", format!("this is not the JSON that was expected: {error}"))
+        Error::user(Code::BadRequest, format!("this is not the JSON that was expected: {error}"))
     })
 }

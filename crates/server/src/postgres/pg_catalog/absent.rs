@@ -3,12 +3,10 @@
 //! Clients ask about these in PostgreSQL's most elaborate SQL, but it need not be understood. A query that needs a
 //! row of one is empty, and an outer join to one gives only NULLs.
 
-use std::ops::ControlFlow;
-
 use ballpark_sql::library::LIBRARY;
+use ballpark_sql::visit::visit_own_expressions;
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Join, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor, Value, VisitMut,
-    VisitorMut,
+    Expr, GroupByExpr, Join, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor, Value,
 };
 
 use super::{has_view, plain_name};
@@ -52,43 +50,18 @@ fn over_no_rows(select: &Select) -> Option<Select> {
     }
     let mut total =
         Select { from: Vec::new(), selection: select.having.clone(), having: None, ..select.clone() };
-    let mut aggregates = Aggregates::default();
-    _ = total.visit(&mut aggregates);
-    aggregates.are_there.then_some(total)
-}
-
-/// Replaces a SELECT's own aggregates by their values for no rows.
-#[derive(Default)]
-struct Aggregates {
-    subqueries: usize,
-    are_there: bool,
-}
-
-impl VisitorMut for Aggregates {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subqueries -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+    let mut has_aggregates = false;
+    visit_own_expressions(&mut total, |expr, _| {
         if let Expr::Function(call) = expr
             && let name = plain_name(&call.name)
             && (name.ends_with("_agg") || name == "every" || LIBRARY.is_aggregate(&name))
             && call.over.is_none()
-            && self.subqueries == 0
         {
             *expr = Expr::value(if name == "count" { Value::Number("0".into(), false) } else { Value::Null });
-            self.are_there = true;
+            has_aggregates = true;
         }
-        ControlFlow::Continue(())
-    }
+    });
+    has_aggregates.then_some(total)
 }
 
 fn reads_nothing(select: &Select, known: &[String]) -> bool {

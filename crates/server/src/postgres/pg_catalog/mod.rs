@@ -4,18 +4,20 @@
 //! SQL is first made `plain`.
 
 mod absent;
+mod constraints;
 mod plain;
 mod privileges;
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Int64Type};
 use ballpark_cluster::{Caller, Coordinator, execute_here};
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use datafusion::execution::FunctionRegistry;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -34,7 +36,7 @@ use tokio::time::{sleep, timeout};
 use self::plain::{MakePlain, is_postgresqls};
 use super::settings::Shown;
 use super::values::column_type;
-use crate::relations::Relation;
+use crate::relations::{Listing, Relation, id_of};
 use crate::text;
 
 /// These queries run on the coordinator, outside the scheduler, so they are kept small.
@@ -54,6 +56,11 @@ fn oid(relation: &Relation) -> i64 {
     FIRST_OID + i64::from(relation.id)
 }
 
+fn namespace_oid(name: &str) -> i64 {
+    const OF_PUBLIC: i64 = 2200;
+    if name == ballpark_catalog::PUBLIC_SCHEMA { OF_PUBLIC } else { id_of(name).into() }
+}
+
 pub fn is_asked_by(sql: &str) -> bool {
     let tokens = text::tokens(sql).unwrap_or_default();
     let word = |at: usize| match tokens.get(at) {
@@ -62,26 +69,26 @@ pub fn is_asked_by(sql: &str) -> bool {
     };
     // A table's columns may follow its name in brackets too.
     let names_a_table = |at: usize| match tokens.get(at.wrapping_sub(1)) {
-        Some((Token::Period, _)) => word(at.wrapping_sub(2)) == "public",
+        Some((Token::Period, _)) => word(at.wrapping_sub(2)) != "pg_catalog",
         _ => ["into", "table", "exists", "view", "as", "with", "recursive"]
             .contains(&word(at.wrapping_sub(1)).as_str()),
     };
     let is_call = |at: usize| matches!(tokens.get(at + 1), Some((Token::LParen, _))) && !names_a_table(at);
     (0..tokens.len()).any(|at| match word(at).as_str() {
         "pg_catalog" | "information_schema" => true,
-        "from" | "join" => has_view(&word(at + 1)),
+        "from" | "join" => has_view(&word(at + 1)) || word(at + 1) == constraints::CATALOG,
         "current_schema" => true,
         name => is_call(at) && is_postgresqls(name),
     })
 }
 
 fn too_large() -> Error {
-    Error::user("too_large", "this is too much to ask of the PostgreSQL catalog")
+    Error::user(Code::TooLarge, "this is too much to ask of the PostgreSQL catalog")
 }
 
 pub async fn answer(
     sql: &str,
-    relations: Vec<Relation>,
+    listing: Listing,
     settings: Shown,
     coordinator: &Coordinator,
     caller: &Caller,
@@ -91,12 +98,15 @@ pub async fn answer(
     }
     // With nothing in `pg_stat_activity`, these would seem to succeed.
     if ["pg_cancel_backend", "pg_terminate_backend"].iter().any(|name| sql.contains(name)) {
-        return Err(Error::user("unsupported", "to stop another connection's query, use `ballpark cancel`"));
+        return Err(Error::user(
+            Code::Unsupported,
+            "to stop another connection's query, use `ballpark cancel`",
+        ));
     }
-    let (relations, begun) = (Arc::<[_]>::from(relations), Notify::new());
+    let (listing, begun) = (Arc::new(listing), Notify::new());
     let asking = coordinator.compute_listing(caller, || {
         begun.notify_one();
-        ask(sql.into(), relations.clone(), settings.clone(), caller.clone())
+        ask(sql.into(), listing.clone(), settings.clone(), caller.clone())
     });
     let overdue = async {
         if timeout(2 * MAX_TIME, begun.notified()).await.is_ok() {
@@ -109,29 +119,25 @@ pub async fn answer(
     }
 }
 
-async fn ask(
-    sql: String,
-    relations: Arc<[Relation]>,
-    settings: Shown,
-    caller: Caller,
-) -> Result<RecordBatch> {
+async fn ask(sql: String, listing: Arc<Listing>, settings: Shown, caller: Caller) -> Result<RecordBatch> {
     let sql = plain::keywords_for_jdbc(&sql).unwrap_or(sql);
     // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
     ballpark_plan::check_limits(&sql)
-        .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
+        .or_else(|error| (error.code == Code::Unsupported).then_some(()).ok_or(error))?;
     let mut query = parse(&sql)?;
     if Visit::visit(&query, &mut Depth(0)).is_break() {
         return Err(too_large());
     }
     plain::require_no_computing(&query)?;
-    plain::require_no_table(&query, &relations)?;
-    let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations, &settings));
+    plain::require_no_table(&query, &listing.relations)?;
+    constraints::offer_to(&mut query, &sql);
+    let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&listing, &settings));
     let plain = plain::printed(query);
     ballpark_plan::check_limits(&plain)?;
     if may_multiply(&plain) {
         return Err(too_large());
     }
-    let mut session = context(&relations, &settings, &caller).await?.state();
+    let mut session = context(&listing, &settings, &caller).await?.state();
     // Its numbers are those of any other query: none wraps round or is cut short.
     session.register_expr_planner(Arc::new(ballpark_sql::Dialect))?;
     let plan = ballpark_sql::adapt(session.create_logical_plan(&plain).await?)?;
@@ -184,11 +190,12 @@ impl Visitor for Depth {
 fn parse(sql: &str) -> Result<Query> {
     match ballpark_sql::as_written(sql)? {
         Statement::Query(query) => Ok(*query),
-        _ => Err(Error::user("unsupported", "the PostgreSQL catalog can only be read")),
+        _ => Err(Error::user(Code::Unsupported, "the PostgreSQL catalog can only be read")),
     }
 }
 
-async fn context(tables: &[Relation], settings: &Shown, caller: &Caller) -> Result<SessionContext> {
+async fn context(listing: &Listing, settings: &Shown, caller: &Caller) -> Result<SessionContext> {
+    let (tables, namespaces) = (&listing.relations, listing.namespaces.keys());
     let config = SessionConfig::new()
         .with_target_partitions(1)
         .with_batch_size(BATCH_ROWS)
@@ -205,11 +212,18 @@ async fn context(tables: &[Relation], settings: &Shown, caller: &Caller) -> Resu
     }
     ["array_agg", "string_agg"].into_iter().for_each(|name| context.deregister_udaf(name));
     ["generate_series", "range"].into_iter().for_each(|name| context.deregister_udtf(name));
+    context.register_udf(constraints::definition(tables));
     context.register_udf(format_type());
-    privileges::functions(tables, caller).into_iter().for_each(|function| context.register_udf(function));
+    context.register_udf(table_is_visible(tables));
+    privileges::functions(listing, caller).into_iter().for_each(|function| context.register_udf(function));
 
+    let rows =
+        [("oid", numbers(namespaces.clone().map(|it| namespace_oid(it)))), ("name", names(namespaces))];
+    context.register_batch("ballpark_schemas", RecordBatch::try_from_iter(rows)?)?;
     let rows = [
         ("oid", numbers(tables.iter().map(oid))),
+        ("schema_oid", numbers(tables.iter().map(|table| namespace_oid(&table.namespace)))),
+        ("schema_name", names(tables.iter().map(|table| &table.namespace))),
         ("name", names(tables.iter().map(|table| &table.name))),
         ("kind", names(tables.iter().map(|table| if table.is_view { "v" } else { "r" }))),
         ("row_count", numbers(tables.iter().map(|table| table.rows as i64))),
@@ -224,6 +238,7 @@ async fn context(tables: &[Relation], settings: &Shown, caller: &Caller) -> Resu
         ("table_oid", numbers(columns.iter().map(|(table, ..)| *table))),
         ("place", numbers(columns.iter().map(|(_, at, _)| *at))),
         ("name", names(columns.iter().map(|(.., field)| field.name()))),
+        ("key_place", numbers(tables.iter().flat_map(key_places))),
         ("type_oid", numbers(types().map(|(kind, _)| kind.oid().into()))),
         ("type_modifier", numbers(types().map(|(_, modifier)| modifier.into()))),
     ];
@@ -236,12 +251,35 @@ async fn context(tables: &[Relation], settings: &Shown, caller: &Caller) -> Resu
     Ok(context)
 }
 
+/// For each column, its place in the primary key, from 1, or else 0.
+fn key_places(table: &Relation) -> impl Iterator<Item = i64> {
+    (0..table.schema.fields().len())
+        .map(|at| table.key.iter().position(|&it| it == at).map_or(0, |place| place as i64 + 1))
+}
+
 fn numbers(values: impl Iterator<Item = i64>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(values))
 }
 
 fn names(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
     Arc::new(StringArray::from_iter_values(values))
+}
+
+fn table_is_visible(tables: &[Relation]) -> ScalarUDF {
+    let hidden: HashSet<_> = tables.iter().filter(|table| !table.is_visible).map(oid).collect();
+    let function = move |arguments: &[ColumnarValue]| {
+        let oids = ColumnarValue::values_to_arrays(arguments)?;
+        let answers =
+            BooleanArray::from_unary(oids[0].as_primitive::<Int64Type>(), |oid| !hidden.contains(&oid));
+        Ok(ColumnarValue::Array(Arc::new(answers)))
+    };
+    create_udf(
+        plain::IS_VISIBLE,
+        vec![DataType::Int64],
+        DataType::Boolean,
+        Volatility::Immutable,
+        Arc::new(function),
+    )
 }
 
 fn format_type() -> ScalarUDF {
@@ -278,7 +316,8 @@ fn format_type() -> ScalarUDF {
 
 /// The name under which a relation or function is known here.
 fn plain_name(name: &ObjectName) -> String {
-    let name = name.to_string().to_lowercase().replace('"', "");
+    let without_database = ObjectName(name.0[name.0.len().saturating_sub(2)..].to_vec());
+    let name = without_database.to_string().to_lowercase().replace('"', "");
     name.trim_start_matches("pg_catalog.").replace("information_schema.", "information_schema_")
 }
 

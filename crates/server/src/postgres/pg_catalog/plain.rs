@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_sql::visit::{visit_expressions, visit_expressions_mut, visit_relations};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
@@ -14,18 +14,21 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 
-use super::{Relation, absent, has_view, oid, parse, plain_name, privileges};
+use super::{Listing, Relation, absent, has_view, oid, parse, plain_name, privileges};
 use crate::postgres::settings::{SERVER_VERSION, Shown};
+
+pub const IS_VISIBLE: &str = "pg_table_is_visible";
+const CURRENT_SCHEMA: &str = "current_schema";
 
 /// The value of a function that is the same for everything in Ballpark.
 pub fn constant(function: &str) -> Option<Value> {
     Some(match function {
-        "pg_table_is_visible" | "pg_type_is_visible" => Value::Boolean(true),
+        "pg_type_is_visible" => Value::Boolean(true),
+        "pg_is_other_temp_schema" => Value::Boolean(false),
         "pg_get_userbyid" | "current_database" => text("ballpark"),
-        "current_schema" => text("public"),
         "pg_encoding_to_char" => text("UTF8"),
         "version" => text(&format!("PostgreSQL {SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"))),
-        "array_to_string" => text(""),
+        "array_to_string" | "pg_advisory_unlock_all" => text(""),
         "pg_my_temp_schema" | "pg_backend_pid" => Value::Number("0".into(), false),
         "pg_get_expr" | "obj_description" | "col_description" | "pg_size_pretty" | "to_regtype"
         | "current_schemas" | "current_setting" | "pg_get_viewdef" => Value::Null,
@@ -46,16 +49,20 @@ pub fn keywords_for_jdbc(sql: &str) -> Option<String> {
 
 /// Whether only this catalog knows the function.
 pub fn is_postgresqls(function: &str) -> bool {
-    constant(function).is_some() || privileges::FUNCTIONS.contains(&function)
+    constant(function).is_some()
+        || [IS_VISIBLE, CURRENT_SCHEMA].contains(&function)
+        || privileges::FUNCTIONS.contains(&function)
 }
 
-/// The table that a text such as `public."Orders"` names.
-pub fn table_named(name: &str) -> String {
-    let last = name.strip_prefix("public.").or(name.strip_prefix("\"public\".")).unwrap_or(name);
-    match last.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
-        Some(quoted) => quoted.replace("\"\"", "\""),
-        None => last.to_lowercase(),
-    }
+/// The schema, if any, and the table that a text such as `public."Orders"` names.
+pub fn table_named(name: &str) -> (Option<String>, String) {
+    ballpark_sql::parts_in_sql(name).unwrap_or_else(|| (None, name.to_lowercase()))
+}
+
+/// All that [`table_named`] may give for this one.
+pub fn names_of(relation: &Relation) -> impl Iterator<Item = (Option<String>, String)> {
+    let schemas = [Some(relation.namespace.clone())].into_iter().chain(relation.is_visible.then_some(None));
+    schemas.map(|schema| (schema, relation.name.clone()))
 }
 
 /// Few functions are known here. A query that names no catalog came only for one such as `version()`, and whatever else
@@ -78,7 +85,7 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
     if visit_expressions(query, |expr| found(is_alone && computes(expr))).is_break() {
         let advice = "select it in a query of its own";
         return Err(Error::user(
-            "unsupported",
+            Code::Unsupported,
             format!("this cannot be computed beside PostgreSQL's catalog or one of its functions; {advice}"),
         ));
     }
@@ -96,7 +103,7 @@ pub fn require_no_table(query: &Query, tables: &[Relation]) -> Result<()> {
     });
     found.break_value().map_or(Ok(()), |table| {
         let why = "cannot be read beside PostgreSQL's catalog or one of its functions";
-        Err(Error::user("unsupported", format!("{table} {why}; select that in a query of its own")))
+        Err(Error::user(Code::Unsupported, format!("{table} {why}; select that in a query of its own")))
     })
 }
 
@@ -232,22 +239,26 @@ fn aggregate(query: &mut Query) {
 }
 
 pub struct MakePlain<'a> {
-    relations: &'a [Relation],
+    listing: &'a Listing,
     settings: &'a Shown,
     /// For each query that is being visited, the tables that were removed from it.
     removed: Vec<Vec<String>>,
 }
 
 impl<'a> MakePlain<'a> {
-    pub fn new(relations: &'a [Relation], settings: &'a Shown) -> Self {
-        Self { relations, settings, removed: Vec::new() }
+    pub fn new(listing: &'a Listing, settings: &'a Shown) -> Self {
+        Self { listing, settings, removed: Vec::new() }
     }
 
     /// The id of a table that is given by name. Clients also ask this of PostgreSQL's own catalogs, which have none.
     fn oid(&self, name: &str) -> Value {
         let name = table_named(name);
-        let found = self.relations.iter().find(|relation| relation.name == name);
+        let found = self.listing.relations.iter().find(|relation| names_of(relation).any(|it| it == name));
         found.map_or(Value::Null, |relation| Value::Number(oid(relation).to_string(), false))
+    }
+
+    fn current_schema(&self) -> Expr {
+        Expr::value(self.listing.path.first().map_or(Value::Null, |it| text(it)))
     }
 
     fn plain(&self, expr: &mut Expr) -> Option<Expr> {
@@ -265,8 +276,8 @@ impl<'a> MakePlain<'a> {
                     .any(|table| parts[0].value.eq_ignore_ascii_case(table))
                     .then(null)
             }
-            Expr::Identifier(name) if name.value.eq_ignore_ascii_case("current_schema") => {
-                constant("current_schema").map(Expr::value)
+            Expr::Identifier(name) if name.value.eq_ignore_ascii_case(CURRENT_SCHEMA) => {
+                Some(self.current_schema())
             }
             Expr::Cast { expr: inner, data_type: ast::DataType::Regclass, .. } => {
                 Some(string(inner).map_or_else(|| (**inner).clone(), |name| Expr::value(self.oid(&name))))
@@ -327,6 +338,7 @@ impl<'a> MakePlain<'a> {
                 aggregate(query);
                 None
             }
+            Expr::Function(call) if plain_name(&call.name) == CURRENT_SCHEMA => Some(self.current_schema()),
             Expr::Function(call) => {
                 let name = plain_name(&call.name);
                 call.name = Ident::new(&name).into();
@@ -337,6 +349,12 @@ impl<'a> MakePlain<'a> {
                         .contains(&user.to_string().to_lowercase().as_str())
                 {
                     list.args.remove(0);
+                }
+                // Its second argument only asks for a layout.
+                if let FunctionArguments::List(list) = &mut call.args
+                    && name == super::constraints::DEFINITION
+                {
+                    list.args.truncate(1);
                 }
                 let first = match &call.args {
                     FunctionArguments::List(list) => list.args.first(),
@@ -412,12 +430,18 @@ impl VisitorMut for MakePlain<'_> {
                 }
             }
             // JDBC finds a type's class by its bare name, which it uses only if the type is on the path.
-            Expr::AnyOp { right, .. }
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
                 if let Expr::Function(call) = &**right
                     && plain_name(&call.name) == "current_schemas" =>
             {
                 let has_implicit = call.args.to_string().eq_ignore_ascii_case("(true)");
-                **right = Expr::value(text(if has_implicit { "{pg_catalog,public}" } else { "{public}" }));
+                let path = self.listing.path.iter().map(String::as_str);
+                let schemas = has_implicit.then_some("pg_catalog").into_iter().chain(path);
+                let list = Vec::from_iter(schemas.map(|it| Expr::value(text(it))));
+                *expr = match list.is_empty() {
+                    true => Expr::value(Value::Boolean(false)),
+                    false => Expr::InList { expr: left.clone(), list, negated: false },
+                };
             }
             Expr::Exists { subquery, negated } if absent::is_empty(subquery, &[]) => {
                 *expr = Expr::value(Value::Boolean(*negated));

@@ -1,31 +1,35 @@
 //! `has_table_privilege` and `has_schema_privilege`, by which a tool decides what to offer.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
+use ballpark_catalog::Privilege;
 use ballpark_cluster::{Caller, Role};
-use ballpark_error::Error;
+use ballpark_error::{Code, Error};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 
-use super::plain::table_named;
+use super::plain::{names_of, table_named};
 use super::{has_view, oid};
-use crate::relations::Relation;
+use crate::relations::Listing;
 
 pub const FUNCTIONS: [&str; 2] = ["has_table_privilege", "has_schema_privilege"];
 
-pub fn functions(relations: &[Relation], caller: &Caller) -> [ScalarUDF; 2] {
+pub fn functions(listing: &Listing, caller: &Caller) -> [ScalarUDF; 2] {
     let signature =
         Signature::one_of(vec![TypeSignature::Any(2), TypeSignature::Any(3)], Volatility::Immutable);
     FUNCTIONS.map(|name| {
-        let relations = relations.iter().map(|it| (it.name.clone(), oid(it), it.takes_rows)).collect();
+        let relations = listing.relations.iter().flat_map(|it| {
+            names_of(it).chain([(None, oid(it).to_string())]).map(|name| (name, it.privileges.clone()))
+        });
+        let (relations, namespaces) = (relations.collect(), listing.namespaces.clone());
         let (user, role) = (caller.name.clone(), caller.role);
-        HasPrivilege { name, signature: signature.clone(), relations, user, role }.into()
+        HasPrivilege { name, signature: signature.clone(), relations, namespaces, user, role }.into()
     })
 }
 
@@ -33,8 +37,10 @@ pub fn functions(relations: &[Relation], caller: &Caller) -> [ScalarUDF; 2] {
 struct HasPrivilege {
     name: &'static str,
     signature: Signature,
-    /// Of each that the caller may read: its name, its id, and whether they may add rows.
-    relations: Vec<(String, i64, bool)>,
+    /// What the caller may do to the rows of each that they may read, by each of its names and by its id.
+    relations: BTreeMap<(Option<String>, String), Vec<Privilege>>,
+    /// Whether they may create tables in each schema.
+    namespaces: BTreeMap<String, bool>,
     user: String,
     role: Role,
 }
@@ -61,24 +67,22 @@ impl ScalarUDFImpl for HasPrivilege {
         };
         if users.iter().flatten().flatten().any(|user| user != self.user) {
             let message = "this tells only of your own privileges; leave the user out, or try SHOW GRANTS";
-            return Err(Error::user("unsupported", message).into());
+            return Err(Error::user(Code::Unsupported, message).into());
         }
-        let by_id = arguments[arguments.len() - 2].data_type().is_integer();
-        let key = |name: &String, id: &i64| if by_id { id.to_string() } else { name.clone() };
-        let known: HashMap<_, _> =
-            self.relations.iter().map(|(name, id, adds)| (key(name, id), *adds)).collect();
         let is_admin = self.role == Role::Admin;
         let has = |object: &str, privilege: &str| {
             let own = privilege.strip_suffix(" with grant option").filter(|_| is_admin).unwrap_or(privilege);
             if self.name == FUNCTIONS[1] {
-                return own == "usage" || own == "create" && self.role >= Role::Loader;
+                let is_it = |name: &str| name == object || super::namespace_oid(name).to_string() == object;
+                return own == "usage"
+                    || own == "create" && self.namespaces.iter().any(|(name, may)| *may && is_it(name));
             }
             // What is closed is answered for like what is not there.
             let name = table_named(object);
-            match (own, known.get(&name)) {
-                ("select", found) => found.is_some() || has_view(name.trim_start_matches("pg_catalog.")),
-                ("insert", Some(takes_rows)) => *takes_rows,
-                ("update" | "delete", Some(takes_rows)) => *takes_rows && is_admin,
+            match (own, self.relations.get(&name)) {
+                ("select", found) => found.is_some() || has_view(&name.1),
+                ("truncate", Some(held)) => held.contains(&Privilege::Delete),
+                (other, Some(held)) => Privilege::named(other).is_some_and(|it| held.contains(&it)),
                 _ => false,
             }
         };

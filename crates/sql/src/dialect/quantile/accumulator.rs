@@ -62,6 +62,59 @@ fn float(key: i128) -> f64 {
 /// The keys on either side of a percentile, and the weight of the second.
 type Neighbours = (i128, i128, f64);
 
+impl Quantile {
+    /// The ranks on either side of a percentile of one row or more, and the weight of the second.
+    pub fn ranks(self, fraction: f64, rows: u64) -> ([u64; 2], f64) {
+        let (ranks, weight) = match self {
+            Quantile::Continuous => {
+                let at = (rows - 1) as f64 * fraction.abs();
+                ([at.floor() as u64, at.ceil() as u64], at.fract())
+            }
+            Quantile::Discrete => {
+                // In whole numbers, so that 0.3 of 10 rows is 3 and not a little over.
+                const WHOLE: u128 = 1_000_000_000_000;
+                let parts = (fraction.abs() * WHOLE as f64).round() as u128;
+                ([(parts * u128::from(rows)).div_ceil(WHOLE).max(1) as u64 - 1; 2], 0.0)
+            }
+        };
+        (ranks.map(|rank| if fraction.is_sign_negative() { rows - 1 - rank } else { rank }), weight)
+    }
+}
+
+/// Each group's percentile, as a column of this type.
+pub fn interpolate(of: &DataType, groups: impl Iterator<Item = Option<Neighbours>>) -> Result<ArrayRef> {
+    let column: ArrayRef = match *of {
+        DataType::Decimal128(precision, _) => {
+            // DuckDB truncates the whole of a narrow decimal, rounded once, and only the step of a wide one.
+            let mix = |(low, high, weight): Neighbours| {
+                let Some(gap) = high.checked_sub(low).map(|it| it as f64) else {
+                    return (low as f64 * (1.0 - weight) + high as f64 * weight) as i128;
+                };
+                if precision <= 18 && low != high {
+                    gap.mul_add(weight, low as f64) as i128
+                } else {
+                    low + (gap * weight) as i128
+                }
+            };
+            let decimals: Decimal128Array = groups.map(|it| it.map(mix)).collect();
+            Arc::new(decimals.with_data_type(of.clone()))
+        }
+        DataType::Float32 | DataType::Float64 => {
+            let mix = |(low, high, weight): Neighbours| {
+                if low == high { float(low) } else { float(low) * (1.0 - weight) + float(high) * weight }
+            };
+            Arc::new(groups.map(|it| it.map(mix)).collect::<Float64Array>())
+        }
+        _ => {
+            let mix = |(low, high, weight): Neighbours| {
+                (low + ((high - low) as f64 * weight).round() as i128) as i64
+            };
+            Arc::new(groups.map(|it| it.map(mix)).collect::<Int64Array>())
+        }
+    };
+    Ok(cast(&column, of)?)
+}
+
 impl<K: Key> Percentiles<K> {
     fn new(kind: Quantile, args: &AccumulatorArgs) -> Result<Self> {
         let fraction = |expr: &Arc<dyn PhysicalExpr>| match expr.downcast_ref::<Literal>().map(Literal::value)
@@ -79,71 +132,27 @@ impl<K: Key> Percentiles<K> {
         })
     }
 
-    /// The ranks on either side of a percentile of one row or more, and the weight of the second.
-    fn ranks(&self, fraction: f64, rows: u64) -> ([u64; 2], f64) {
-        let (ranks, weight) = match self.kind {
-            Quantile::Continuous => {
-                let at = (rows - 1) as f64 * fraction.abs();
-                ([at.floor() as u64, at.ceil() as u64], at.fract())
-            }
-            Quantile::Discrete => {
-                // In whole numbers, so that 0.3 of 10 rows is 3 and not a little over.
-                const WHOLE: u128 = 1_000_000_000_000;
-                let parts = (fraction.abs() * WHOLE as f64).round() as u128;
-                ([(parts * u128::from(rows)).div_ceil(WHOLE).max(1) as u64 - 1; 2], 0.0)
-            }
-        };
-        (ranks.map(|rank| if fraction.is_sign_negative() { rows - 1 - rank } else { rank }), weight)
-    }
-
     /// One for each fraction, or none if there are no values.
-    fn neighbours(&self, rows: u64, select: impl FnOnce(&[u64]) -> Vec<K>) -> Vec<Neighbours> {
-        let places = self.fractions.iter().filter(|_| rows > 0).map(|&fraction| self.ranks(fraction, rows));
+    fn neighbours(
+        &self,
+        rows: u64,
+        select: impl FnOnce(&[u64]) -> Result<Vec<K>>,
+    ) -> Result<Vec<Neighbours>> {
+        let places =
+            self.fractions.iter().filter(|_| rows > 0).map(|&fraction| self.kind.ranks(fraction, rows));
         let ranks = places.clone().flat_map(|(ranks, _)| ranks).sorted_unstable().dedup().collect_vec();
-        let selected = select(&ranks);
+        let selected = select(&ranks)?;
         let key = |rank: u64| selected[ranks.partition_point(|&it| it < rank)].into();
-        places.map(|([low, high], weight)| (key(low), key(high), weight)).collect()
+        Ok(places.map(|([low, high], weight)| (key(low), key(high), weight)).collect())
     }
 
     /// One for each group.
     fn results(&self, found: &[Vec<Neighbours>]) -> Result<ArrayRef> {
-        let column = |at: usize| self.interpolate(found.iter().map(|group| group.get(at).copied()));
+        let column =
+            |at: usize| interpolate(&self.value_type, found.iter().map(|group| group.get(at).copied()));
         let DataType::Struct(fields) = &self.return_type else { return column(0) };
         let columns = (0..fields.len()).map(column).collect::<Result<_>>()?;
         Ok(Arc::new(StructArray::try_new(fields.clone(), columns, None)?))
-    }
-
-    fn interpolate(&self, groups: impl Iterator<Item = Option<Neighbours>>) -> Result<ArrayRef> {
-        let column: ArrayRef = match self.value_type {
-            DataType::Decimal128(precision, _) => {
-                // DuckDB truncates the whole of a narrow decimal, rounded once, and only the step of a wide one.
-                let mix = |(low, high, weight): Neighbours| {
-                    let Some(gap) = high.checked_sub(low).map(|it| it as f64) else {
-                        return (low as f64 * (1.0 - weight) + high as f64 * weight) as i128;
-                    };
-                    if precision <= 18 && low != high {
-                        gap.mul_add(weight, low as f64) as i128
-                    } else {
-                        low + (gap * weight) as i128
-                    }
-                };
-                let decimals: Decimal128Array = groups.map(|it| it.map(mix)).collect();
-                Arc::new(decimals.with_data_type(self.value_type.clone()))
-            }
-            DataType::Float32 | DataType::Float64 => {
-                let mix = |(low, high, weight): Neighbours| {
-                    if low == high { float(low) } else { float(low) * (1.0 - weight) + float(high) * weight }
-                };
-                Arc::new(groups.map(|it| it.map(mix)).collect::<Float64Array>())
-            }
-            _ => {
-                let mix = |(low, high, weight): Neighbours| {
-                    (low + ((high - low) as f64 * weight).round() as i128) as i64
-                };
-                Arc::new(groups.map(|it| it.map(mix)).collect::<Int64Array>())
-            }
-        };
-        Ok(cast(&column, &self.value_type)?)
     }
 
     /// Calls `take` with the row and the key of each value that passes the filter and is not NULL.
@@ -200,8 +209,8 @@ impl<K: Key> Collector for Percentiles<K> {
         let mut found = Vec::with_capacity(groups.len());
         for group in groups {
             ballpark_memory::carry_on()?;
-            let values = if self.is_distinct { &mut group.without_repeats() } else { group };
-            found.push(self.neighbours(values.rows(), |ranks| values.select(ranks)));
+            let values = if self.is_distinct { &mut group.without_repeats()? } else { group };
+            found.push(self.neighbours(values.rows(), |ranks| Ok(values.select(ranks)?))?);
         }
         self.results(&found)
     }
@@ -269,8 +278,9 @@ impl<K: Key> Collector for OverFrames<K> {
             return self.0.evaluate(std::slice::from_mut(&mut frame.added));
         }
         let ranked = self.ranked(frame)?;
-        let found =
-            self.0.neighbours(ranked.rows, |ranks| ranks.iter().map(|&it| ranked.select(it)).collect());
+        let found = self
+            .0
+            .neighbours(ranked.rows, |ranks| Ok(ranks.iter().map(|&it| ranked.select(it)).collect()))?;
         self.0.results(&[found])
     }
 

@@ -1,26 +1,26 @@
-//! Bytes to fields.
-//!
-//! csv-core does the cutting. Three things that it passes over would lose rows here: a blank line, which is how a table of
-//! one column writes NULL, a file that ends inside a quoted field, and a stray quote, which swallows all up to the next.
+//! The rows of a CSV file or of a sheet, a batch at a time, without those that are no data.
 
+mod cutting;
 mod screening;
 mod summing;
 mod unlabelled;
 
 use std::collections::VecDeque;
-use std::io::BufRead;
+use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
-use csv_core::ReadRecordResult;
 
+use self::cutting::Cutter;
 use self::summing::Summing;
 pub use self::unlabelled::Reopen;
 use self::unlabelled::Unlabelled;
 use super::layout::{self, Layout};
-use super::quoting::{Dialect, ESCAPE_ADVICE, Quoting};
+use super::quoting::Dialect;
+use super::sheet::SheetRows;
 use crate::options::TextOptions;
-use crate::read::sniff::{BYTE_ORDER_MARK, NOT_UTF8, Text, buffered, rejoined, skip_line, start_of, unread};
-use crate::read::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES};
+use crate::read::sniff::{NOT_UTF8, Text};
+use crate::read::workbook::{CellKind, Sheet};
+use crate::read::{BATCH_BYTES, BATCH_ROWS};
 use crate::{Reading, bad_file};
 
 /// So many rows are held back for the next batch, so that the end of a file is judged beside the rows above it.
@@ -37,6 +37,8 @@ pub struct Records {
     text: String,
     /// Where each field starts, and where the last one ends.
     bounds: Vec<usize>,
+    /// Of each field, if they are the cells of a sheet.
+    kinds: Vec<CellKind>,
     fields: usize,
 }
 
@@ -48,6 +50,16 @@ impl Records {
     pub fn column(&self, field: usize) -> impl Iterator<Item = Option<&str>> + Clone {
         let bounds = self.bounds.windows(2).skip(field).step_by(self.fields);
         bounds.map(|bounds| Some(&self.text[bounds[0]..bounds[1]]).filter(|value| !value.is_empty()))
+    }
+
+    /// `None` for a field of CSV, which has no type.
+    pub fn kind(&self, row: usize, field: usize) -> Option<CellKind> {
+        self.kinds.get(row * self.fields + field).copied()
+    }
+
+    /// Whether it is a value in the plain spelling, which no notation applies to.
+    pub fn is_typed(&self, row: usize, field: usize) -> bool {
+        self.kind(row, field).is_some_and(|kind| kind != CellKind::Text)
     }
 }
 
@@ -84,6 +96,37 @@ impl<'a> Rows<'a> {
     }
 }
 
+pub enum Input {
+    Text(Text),
+    Sheet(Arc<Sheet>),
+}
+
+enum Source {
+    Text(Box<Cutter>),
+    Sheet(SheetRows),
+}
+
+/// The rows that are being read, as in [`Records`].
+pub struct Batch {
+    pub text: Vec<u8>,
+    pub bounds: Vec<usize>,
+    pub kinds: Vec<CellKind>,
+}
+
+/// What came of reading one more row.
+#[derive(Clone, Copy, Default)]
+pub struct Found {
+    /// If not, the file has ended.
+    pub is_row: bool,
+    /// Whether an empty line came before it.
+    pub follows_gap: bool,
+    /// Whether a byte order mark did.
+    pub follows_mark: bool,
+    pub may_be_quoted: bool,
+    /// Whether its formulas say that it has the totals of other rows.
+    pub has_totals: bool,
+}
+
 pub struct RecordReader {
     /// Fields after the last of these have no name, and must have no value.
     pub names: Vec<String>,
@@ -107,30 +150,32 @@ pub struct RecordReader {
     pub has_ended: bool,
     /// The header's fields, end to end. Files that were joined by `cat` repeat it.
     header: Option<Vec<u8>>,
-    file: Text,
-    cutter: csv_core::Reader,
-    quoting: Option<Quoting>,
+    source: Source,
     /// Whether the user has said that the file is CSV, whose quotes are then sure to be meant as such.
     is_vouched_for: bool,
+    /// Whether it is a sheet whose serial numbers of days count from 1904.
+    pub counts_from_1904: bool,
     next_row: u64,
-    /// If so, a line feed now belongs to the line before.
-    after_return: bool,
-    /// Whether a byte order mark came before the last row.
-    follows_mark: bool,
-    /// The batch that is being read, as in [`Records`].
-    text: Vec<u8>,
-    bounds: Vec<usize>,
-    /// Room for what one call of the cutter gives.
-    cut_text: Vec<u8>,
-    cut_ends: Vec<usize>,
+    /// Of the row that has just been read.
+    newest: Found,
+    batch: Batch,
 }
 
 impl RecordReader {
-    pub fn new(file: Text, reading: &Reading, reopen: Reopen) -> Result<Self> {
+    pub fn new(input: Input, reading: &Reading, reopen: Reopen) -> Result<Self> {
         let has_header = reading.options.header != Some(false);
-        let (Layout { dialect, title, width, used_width, string_fields, is_bare_list }, file) =
-            layout::open(file, reading)?;
-        let Dialect { delimiter, has_quotes, .. } = dialect;
+        let counts_from_1904 = matches!(&input, Input::Sheet(sheet) if sheet.counts_from_1904);
+        let (Layout { dialect, title, width, used_width, string_fields, is_bare_list }, source) = match input
+        {
+            Input::Text(file) => {
+                let (layout, file) = layout::open(file, reading)?;
+                let cutter = Cutter::new(file, layout.dialect, reading.options.text.comment);
+                (layout, Source::Text(Box::new(cutter)))
+            }
+            Input::Sheet(sheet) => {
+                SheetRows::new(sheet, reading).map(|(layout, rows)| (layout, Source::Sheet(rows)))?
+            }
+        };
         let mut reader = Self {
             names: Vec::new(),
             dialect,
@@ -147,28 +192,23 @@ impl RecordReader {
             unlabelled: Unlabelled::new(reading, reopen)?,
             has_ended: false,
             header: None,
-            cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build(),
-            quoting: has_quotes.then_some(Quoting::new(delimiter)),
+            source,
             is_vouched_for: reading.options.format.is_some(),
-            file,
+            counts_from_1904,
             next_row: u64::from(!has_header),
-            after_return: false,
-            follows_mark: false,
-            text: Vec::new(),
-            bounds: vec![0],
-            cut_text: vec![0; 1 << 16],
-            cut_ends: vec![0; 1 << 10],
+            newest: Found::default(),
+            batch: Batch { text: Vec::new(), bounds: vec![0], kinds: Vec::new() },
         };
         if !reader.read_row().map_err(|error| error.during(row_name(reader.next_row)))? {
             return Err(bad_file("the file is empty"));
         }
-        let fields = reader.bounds.len() - 1;
+        let fields = reader.batch.bounds.len() - 1;
         reader.fields = fields;
         let mut names = reading.field_names.clone();
         names.resize(fields, String::new());
         if has_header {
             // A list of words may have its own name among them.
-            reader.header = Some(reader.text.clone())
+            reader.header = Some(reader.batch.text.clone())
                 .filter(|it| fields > 1 || reading.options.header.is_none() && !it.is_empty());
             let header = reader.take_rows(1)?;
             let name = |field| header.column(field).flatten().collect::<String>().trim().to_owned();
@@ -197,8 +237,9 @@ impl RecordReader {
         let least_held = usize::from(self.options.skip_footer.unwrap_or(0)) + 1;
         let (least_bounds, most_bounds) = (least_held * self.fields + 1, BATCH_ROWS * self.fields);
         while !self.has_ended {
-            let before = self.bounds.len();
-            if before > least_bounds && (before > most_bounds || self.text.len() + 8 * before >= BATCH_BYTES)
+            let before = self.batch.bounds.len();
+            if before > least_bounds
+                && (before > most_bounds || self.batch.text.len() + 8 * before >= BATCH_BYTES)
             {
                 self.screen_first_row()?;
                 break;
@@ -230,8 +271,12 @@ impl RecordReader {
         Ok((records.len() > 0 || records.had_empty_rows).then_some(records))
     }
 
+    pub fn is_sheet(&self) -> bool {
+        matches!(self.source, Source::Sheet(_))
+    }
+
     fn rows(&self) -> Rows<'_> {
-        Rows { text: &self.text, bounds: &self.bounds, fields: self.fields }
+        Rows { text: &self.batch.text, bounds: &self.batch.bounds, fields: self.fields }
     }
 
     /// The number of the row that was read when the batch had so many bounds.
@@ -241,94 +286,36 @@ impl RecordReader {
 
     /// Takes back the rows that were read since the batch had so many bounds.
     fn truncate(&mut self, bounds: usize) {
-        self.bounds.truncate(bounds);
-        self.text.truncate(self.bounds[bounds - 1]);
+        self.batch.bounds.truncate(bounds);
+        self.batch.kinds.truncate(bounds - 1);
+        self.batch.text.truncate(self.batch.bounds[bounds - 1]);
     }
 
     /// Adds one row to the batch, unless the file has ended.
     fn read_row(&mut self) -> Result<bool> {
-        self.follows_mark = false;
-        loop {
-            match unread(&mut self.file)?.first().copied() {
-                Some(0xef) if self.skip_mark()? => self.follows_mark = true,
-                None => return Ok(false),
-                Some(b'\n') if self.after_return => self.consume(1),
-                Some(b'\n' | b'\r') if self.fields == 1 => {
-                    let is_second_return = self.after_return;
-                    self.consume(1);
-                    // On Windows, Python ends each line in CR CR LF.
-                    if is_second_return && unread(&mut self.file)?.starts_with(b"\n") {
-                        continue;
-                    }
-                    self.bounds.push(self.text.len());
-                    return Ok(true);
-                }
-                Some(b'\n' | b'\r') => {
-                    self.consume(1);
-                    self.after_gap = Some(self.row_at(self.bounds.len()));
-                }
-                Some(first) if Some(first) == self.options.comment => skip_line(&mut self.file)?,
-                Some(_) => return self.cut_row().map(|()| true),
-            }
+        let before = self.batch.bounds.len();
+        self.newest = match &mut self.source {
+            Source::Text(cutter) => cutter.read_row(&mut self.batch, self.fields)?,
+            Source::Sheet(rows) => rows.read_row(&mut self.batch),
+        };
+        if self.newest.follows_gap {
+            self.after_gap = Some(self.row_at(before));
         }
-    }
-
-    /// Returns whether a byte order mark came next.
-    #[cold]
-    fn skip_mark(&mut self) -> Result<bool> {
-        if self.file.buffer().len() < BYTE_ORDER_MARK.len() {
-            let next = start_of(&mut self.file)?;
-            self.file = rejoined(&next, std::mem::replace(&mut self.file, buffered(std::io::empty())));
+        if self.newest.may_be_quoted {
+            self.require_no_ditto_marks(before - 1)?;
         }
-        let is_mark = unread(&mut self.file)?.starts_with(BYTE_ORDER_MARK);
-        self.consume(if is_mark { BYTE_ORDER_MARK.len() } else { 0 });
-        Ok(is_mark)
-    }
-
-    fn cut_row(&mut self) -> Result<()> {
-        let (start, first_bound, mut row_bytes) = (self.text.len(), self.bounds.len() - 1, 0);
-        while row_bytes < MAX_ROW_BYTES {
-            let unread = unread(&mut self.file)?;
-            // A line feed ends a last line that has none, unless it falls within quotes.
-            let (is_end, input) = if unread.is_empty() { (true, &b"\n"[..]) } else { (false, unread) };
-            let (outcome, read, bytes, ends) =
-                self.cutter.read_record(input, &mut self.cut_text, &mut self.cut_ends);
-            // A whole row that lost only its delimiters and its end had no quoted field.
-            let may_be_quoted = row_bytes > 0 || outcome != ReadRecordResult::Record || read != bytes + ends;
-            if may_be_quoted {
-                self.quoting.iter_mut().try_for_each(|quoting| quoting.follow(&input[..read]))?;
-            }
-            self.text.extend_from_slice(&self.cut_text[..bytes]);
-            self.bounds.extend(self.cut_ends[..ends].iter().map(|end| start + end));
-            self.consume(if is_end { 0 } else { read });
-            row_bytes += read as u64;
-            match outcome {
-                ReadRecordResult::Record if may_be_quoted => return self.require_no_ditto_marks(first_bound),
-                ReadRecordResult::Record => return Ok(()),
-                _ if is_end => {
-                    return Err(bad_file(format!(
-                        "a quote is never closed; was the file cut short? {ESCAPE_ADVICE}"
-                    )));
-                }
-                _ => {}
-            }
-        }
-        Err(bad_file("it is longer than 16 MiB; is a quote left open?"))
-    }
-
-    fn consume(&mut self, bytes: usize) {
-        self.after_return = self.file.buffer()[..bytes].ends_with(b"\r");
-        self.file.consume(bytes);
+        Ok(self.newest.is_row)
     }
 
     /// Takes the first rows of the batch. The others begin the next.
     fn take_rows(&mut self, rows: usize) -> Result<Records> {
         let fields = self.fields;
-        let bounds = &self.bounds[..=rows * fields];
+        let bounds = &self.batch.bounds[..=rows * fields];
         let end = bounds[rows * fields];
         let is_cut_between_characters =
             |text: &&str| text.is_ascii() || bounds.iter().all(|&at| text.is_char_boundary(at));
-        let Some(text) = str::from_utf8(&self.text[..end]).ok().filter(is_cut_between_characters) else {
+        let Some(text) = str::from_utf8(&self.batch.text[..end]).ok().filter(is_cut_between_characters)
+        else {
             return Err(self.not_text(fields));
         };
         if self.next_row == 0 && text.contains('\0') {
@@ -341,6 +328,7 @@ impl RecordReader {
             string_fields: self.string_fields.clone(),
             text: text.into(),
             bounds: bounds.into(),
+            kinds: self.batch.kinds.iter().take(rows * fields).copied().collect(),
             fields,
         };
         self.next_row += rows as u64;
@@ -349,15 +337,16 @@ impl RecordReader {
     }
 
     fn drop_first(&mut self, rows: usize) {
-        let end = self.bounds[rows * self.fields];
-        self.text.drain(..end);
-        self.bounds.drain(..rows * self.fields);
-        self.bounds.iter_mut().for_each(|bound| *bound -= end);
+        let end = self.batch.bounds[rows * self.fields];
+        self.batch.text.drain(..end);
+        self.batch.kinds.drain(..self.batch.kinds.len().min(rows * self.fields));
+        self.batch.bounds.drain(..rows * self.fields);
+        self.batch.bounds.iter_mut().for_each(|bound| *bound -= end);
     }
 
     fn not_text(&self, fields: usize) -> Error {
-        let is_text = |bounds: &&[usize]| str::from_utf8(&self.text[bounds[0]..bounds[1]]).is_ok();
-        let sound_rows = self.bounds.windows(2).take_while(is_text).count() / fields;
+        let is_text = |bounds: &&[usize]| str::from_utf8(&self.batch.text[bounds[0]..bounds[1]]).is_ok();
+        let sound_rows = self.batch.bounds.windows(2).take_while(is_text).count() / fields;
         bad_file(NOT_UTF8).during(row_name(self.next_row + sound_rows as u64))
     }
 }

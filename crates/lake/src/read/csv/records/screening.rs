@@ -14,8 +14,8 @@ impl RecordReader {
     /// Keeps, drops or refuses the row that has just been read. The batch had `before` bounds without it.
     #[inline]
     pub(super) fn admit(&mut self, before: usize) -> Result<()> {
-        let row = &self.text[self.bounds[before - 1]..];
-        let is_ordinary = self.bounds.len() - before == self.fields
+        let row = &self.batch.text[self.batch.bounds[before - 1]..];
+        let is_ordinary = self.batch.bounds.len() - before == self.fields
             && row.first().is_some_and(|byte| !byte.is_ascii_whitespace())
             && self.options.skip_footer.is_none()
             && !self.starts_another_file(row)
@@ -24,7 +24,8 @@ impl RecordReader {
     }
 
     fn admit_unusual(&mut self, before: usize) -> Result<()> {
-        let (row, found) = (&self.text[self.bounds[before - 1]..], self.bounds.len() - before);
+        let (row, found) =
+            (&self.batch.text[self.batch.bounds[before - 1]..], self.batch.bounds.len() - before);
         let keeps_empty =
             found == self.fields && (found == 1 || self.options.empty_rows == Some(Treatment::Keep));
         if row.trim_ascii().is_empty() && !keeps_empty {
@@ -90,7 +91,7 @@ impl RecordReader {
             count(delimiter) > 0
                 && count(delimiter) == count(b'\n').max(count(b'\r')) * self.fields.saturating_sub(1)
         };
-        let mut cells = self.bounds[first_bound..].windows(2).map(|it| &self.text[it[0]..it[1]]);
+        let mut cells = self.batch.bounds[first_bound..].windows(2).map(|it| &self.batch.text[it[0]..it[1]]);
         if self.is_vouched_for
             || delimiter != b'\t'
             || !cells
@@ -180,7 +181,8 @@ impl RecordReader {
     fn starts_another_file(&self, row: &[u8]) -> bool {
         let is_name =
             |cell: &[u8]| self.names.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(cell.trim_ascii()));
-        self.follows_mark && self.rows().last_cells().any(is_name) || self.header.as_deref() == Some(row)
+        self.newest.follows_mark && self.rows().last_cells().any(is_name)
+            || self.header.as_deref() == Some(row)
     }
 }
 

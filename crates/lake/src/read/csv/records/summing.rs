@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use itertools::Itertools;
 
 use super::{RecordReader, row_name};
@@ -14,7 +14,7 @@ use crate::read::csv::labels;
 use crate::read::csv::sums::Sums;
 use crate::read::csv::totals::{self, Others, Verdict};
 use crate::reading::Stage;
-use crate::{Reading, SAMPLE_IN_DOUBT, bad_file};
+use crate::{Reading, bad_file};
 
 /// A row of totals may sum up so many groups that have subtotals of their own, or else all.
 const MOST_GROUPS: usize = 64;
@@ -81,7 +81,7 @@ impl RecordReader {
         if self.options.totals == Some(Treatment::Keep) {
             return Verdict::Data;
         }
-        if self.unlabelled.is_total(|| self.newest_number()) {
+        if self.newest.has_totals || self.unlabelled.is_total(|| self.newest_number()) {
             return Verdict::Totals;
         }
         labels::in_last_row(self.rows())
@@ -139,7 +139,7 @@ impl RecordReader {
 
     pub(super) fn is_totals(&self, verdict: Verdict, row: usize) -> Result<bool> {
         if verdict == Verdict::Unknown && self.summing.is_unsurveyed {
-            let error = Error::user(SAMPLE_IN_DOUBT, format!("it may be a row of totals; {ADVICE}"));
+            let error = Error::user(Code::SampleInDoubt, format!("it may be a row of totals; {ADVICE}"));
             return Err(error.during(row_name(self.next_row + row as u64)));
         }
         Ok(verdict == Verdict::Totals)
@@ -166,7 +166,7 @@ impl RecordReader {
             let flag = format!("--skip-footer {}", u32::from(self.options.skip_footer.unwrap_or(0)) + 1);
             self.require_skipping(count - 1, &self.rows_from(1, count - 1), &flag)?;
             self.note_totals(count - 1);
-            self.truncate(self.bounds.len() - self.fields);
+            self.truncate(self.batch.bounds.len() - self.fields);
         }
         Ok(())
     }

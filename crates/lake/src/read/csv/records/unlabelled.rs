@@ -5,15 +5,14 @@ use std::sync::Arc;
 use ballpark_error::Result;
 
 use super::summing::totals_error;
-use super::{RecordReader, Rows, row_name};
+use super::{Input, RecordReader, Rows, row_name};
 use crate::options::Treatment;
 use crate::read::csv::subtotals::{self, Subtotals, Watch};
-use crate::read::sniff::Text;
 use crate::reading::Stage;
 use crate::{Reading, bad_file};
 
 /// Gives the same file again, from its start.
-pub type Reopen = Arc<dyn Fn(&Reading) -> Result<Text> + Send + Sync>;
+pub type Reopen = Arc<dyn Fn(&Reading) -> Result<Input> + Send + Sync>;
 
 pub(super) enum Unlabelled {
     /// They would refuse the file, which is searched only if a batch gives a reason.
@@ -66,7 +65,7 @@ impl RecordReader {
     pub(super) fn require_no_subtotals(&mut self) -> Result<()> {
         let Unlabelled::Watched(watched) = &mut self.unlabelled else { return Ok(()) };
         let (watch, reading, reopen) = &mut **watched;
-        let rows = Rows { text: &self.text, bounds: &self.bounds, fields: self.fields };
+        let rows = Rows { text: &self.batch.text, bounds: &self.batch.bounds, fields: self.fields };
         if !watch.suspects(rows, self.has_ended && self.next_row == 1)? {
             return Ok(());
         }

@@ -1,0 +1,197 @@
+//! The files of a backup's place, which is a folder like a worker's, or a bucket with the same names in it.
+
+use std::collections::{HashMap, HashSet};
+use std::fmt;
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ballpark_error::{Code, Error, Result};
+use ballpark_lake::{BackedUpSegment, Bucket, is_remote};
+use ballpark_storage::{Segment, SegmentId, Store, create_synced_folder, replace_file};
+use bytes::Bytes;
+use tokio::task::block_in_place;
+
+use super::lease::Lease;
+
+pub(super) const LOCK_FILE: &str = "backup.lock";
+
+#[derive(Clone)]
+pub(super) enum Place {
+    Folder(PathBuf),
+    Bucket(Bucket),
+}
+
+/// A place's segments and mask files, while one backup has it to itself. That removes the files which no list names.
+pub(super) enum Files {
+    Folder { store: Box<Store>, _lock: File },
+    Bucket { bucket: Bucket, lease: Lease },
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Folder(dir) => dir.display().fmt(formatter),
+            Self::Bucket(bucket) => bucket.place().fmt(formatter),
+        }
+    }
+}
+
+impl Place {
+    pub fn new(path: &Path) -> Result<Self> {
+        match path.to_str().filter(|text| is_remote(text)) {
+            Some(remote) => Bucket::new(remote).map(Self::Bucket),
+            None => Ok(Self::Folder(path.into())),
+        }
+    }
+
+    /// `None` if there is no such file.
+    pub fn read(&self, name: &str) -> Result<Option<Bytes>> {
+        match self {
+            Self::Folder(dir) => match fs::read(dir.join(name)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+                Err(error) => Err(Error::user(Code::BadBackup, format!("{self}/{name}: {error}"))),
+                Ok(bytes) => Ok(Some(bytes.into())),
+            },
+            Self::Bucket(bucket) => block_in_place(|| bucket.get(name)),
+        }
+    }
+
+    /// The file is replaced in one step, and is durable when this returns.
+    pub fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
+        match self {
+            Self::Folder(dir) => {
+                let (folder, name) = name.split_once('/').unwrap_or(("", name));
+                create_synced_folder(&dir.join(folder))?;
+                Ok(replace_file(&dir.join(folder), name, &bytes)?)
+            }
+            Self::Bucket(bucket) => block_in_place(|| bucket.put(name, bytes)),
+        }
+    }
+
+    /// They are gone for good when this returns, so no list can come back after its files have been removed.
+    pub fn remove(&self, folder: &str, names: &[String]) -> Result<()> {
+        match self {
+            _ if names.is_empty() => Ok(()),
+            Self::Folder(dir) => {
+                names.iter().try_for_each(|name| fs::remove_file(dir.join(folder).join(name)))?;
+                Ok(File::open(dir.join(folder))?.sync_all()?)
+            }
+            Self::Bucket(bucket) => {
+                let names = Vec::from_iter(names.iter().map(|name| format!("{folder}/{name}")));
+                block_in_place(|| bucket.delete(&names))
+            }
+        }
+    }
+
+    pub fn names_in(&self, folder: &str) -> Result<Vec<String>> {
+        match self {
+            Self::Folder(dir) if !dir.join(folder).try_exists()? => Ok(Vec::new()),
+            Self::Folder(dir) => fs::read_dir(dir.join(folder))?
+                .map(|it| Ok(it?.file_name().to_string_lossy().into()))
+                .collect(),
+            Self::Bucket(bucket) => {
+                Ok(block_in_place(|| bucket.list(folder))?.into_iter().map(|(name, _)| name).collect())
+            }
+        }
+    }
+
+    pub fn lock_to_write(&self) -> Result<Arc<Files>> {
+        let busy = || {
+            let message = format!("another backup or a restore is using {self}; try again once it has ended");
+            Error::user(Code::Busy, message)
+        };
+        Ok(Arc::new(match self {
+            Self::Folder(dir) if dir.join("cluster-id").exists() => {
+                return Err(Error::user(
+                    Code::BadRequest,
+                    format!("{self} is a worker's folder; choose another"),
+                ));
+            }
+            Self::Folder(dir) => {
+                fs::create_dir_all(dir)?;
+                let lock = File::options().append(true).create(true).open(dir.join(LOCK_FILE))?;
+                lock.try_lock().map_err(|error| match error {
+                    TryLockError::Error(error) => Error::from(error).during(self),
+                    TryLockError::WouldBlock => busy(),
+                })?;
+                Files::Folder { store: Store::open(dir)?.into(), _lock: lock }
+            }
+            Self::Bucket(bucket) => {
+                let lease = block_in_place(|| Lease::take(bucket))?.ok_or_else(busy)?;
+                Files::Bucket { bucket: bucket.clone(), lease }
+            }
+        }))
+    }
+
+    /// Waits for a backup that is under way. A folder that has no lock, and in which we cannot make one, takes no backup either.
+    /// A bucket's reader may have no right to write, and takes no lock. If its version is pruned meanwhile, it fails.
+    pub fn lock_to_read(&self) -> Result<Option<File>> {
+        let Self::Folder(dir) = self else { return Ok(None) };
+        let path = dir.join(LOCK_FILE);
+        let Ok(lock) =
+            File::open(&path).or_else(|_| File::options().read(true).append(true).create(true).open(&path))
+        else {
+            return Ok(None);
+        };
+        if let Err(TryLockError::WouldBlock) = lock.try_lock_shared() {
+            eprintln!("Waiting for a backup into {self} to end.");
+            lock.lock_shared()?;
+        }
+        Ok(Some(lock))
+    }
+}
+
+/// The size of each segment and mask file.
+pub(super) fn sizes_in(bucket: &Bucket) -> Result<HashMap<SegmentId, u64>> {
+    let objects = block_in_place(|| bucket.list(BackedUpSegment::FOLDER))?.into_iter();
+    Ok(objects.filter_map(|(name, bytes)| Some((BackedUpSegment::id_of(&name)?, bytes))).collect())
+}
+
+impl Files {
+    pub fn ids(&self) -> Result<HashSet<SegmentId>> {
+        match self {
+            Self::Folder { store, .. } => Ok(store.list()?.iter().map(|kept| kept.id).collect()),
+            Self::Bucket { bucket, .. } => Ok(sizes_in(bucket)?.into_keys().collect()),
+        }
+    }
+
+    /// Of a file that is there. An object was checked as it was written, and its store guards it from then on. This blocks.
+    pub fn is_sound(&self, id: SegmentId) -> bool {
+        match self {
+            Self::Folder { store, .. } => store.get(id).ok().flatten().is_some_and(|it| it.verify().is_ok()),
+            Self::Bucket { .. } => true,
+        }
+    }
+
+    /// Checks every byte first. This blocks.
+    pub fn put(&self, id: SegmentId, bytes: Bytes) -> Result<()> {
+        match self {
+            Self::Folder { store, .. } => store.put(id, &bytes),
+            Self::Bucket { bucket, .. } => {
+                Segment::from_bytes(bytes.clone())?.verify()?;
+                bucket.put(&BackedUpSegment::name_of(id), bytes)
+            }
+        }
+    }
+
+    /// Before anything is removed or replaced.
+    pub fn require_still_alone(&self) -> Result<()> {
+        match self {
+            Self::Folder { .. } => Ok(()),
+            Self::Bucket { lease, .. } => block_in_place(|| lease.renew()),
+        }
+    }
+
+    pub fn keep_only(&self, listed: &HashSet<SegmentId>) -> Result<()> {
+        let unlisted = &self.ids()? - listed;
+        self.require_still_alone()?;
+        match self {
+            Self::Folder { store, .. } => unlisted.into_iter().try_for_each(|id| store.remove(id)),
+            Self::Bucket { bucket, .. } => block_in_place(|| {
+                bucket.delete(&Vec::from_iter(unlisted.into_iter().map(BackedUpSegment::name_of)))
+            }),
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! The earlier versions of tables, which can be read and brought back long after the log has forgotten their entries.
+//!
+//! A table gets a new version when its rows or its columns change, and not when it is compacted. Each earlier version is
+//! kept as a `delta` from the one after it, so it costs what has changed, and the present table is stored as it always
+//! was. All this is a function of the log, and so the same at every coordinator. A version stays until an entry forgets it.
+//!
+//! - `stamp`: who wrote an entry, and when.
+//! - `delta`: the way from a table back to an earlier version.
+//! - `lookup`: which table a name meant at some moment, and who may see it.
+//! - `revert`: the change that brings a version back.
+//! - `thinning`: which versions to forget.
+
+mod delta;
+mod lookup;
+mod revert;
+mod stamp;
+mod thinning;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use ballpark_storage::SegmentId;
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use self::delta::Delta;
+pub use self::lookup::{Moment, TableVersion, is_earlier_version, without_version};
+pub use self::revert::{Revert, RevertedTable};
+pub use self::stamp::{Stamp, on_behalf_of};
+pub use self::thinning::{Allowance, Forgetting};
+use crate::{Change, QUERY_HISTORY, Reckoning, Retention, Snapshot, Stored, Table, is_staging, is_temporary};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Past {
+    /// By table id.
+    timelines: OrdMap<u64, Timeline>,
+    /// That of the last entry that had one. Until there is one, nothing is kept.
+    last_stamp: Option<Stamp>,
+}
+
+/// All that is kept of one table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timeline {
+    /// The table as the last entry left it, unless it has been dropped. A transaction's own rows are never in it.
+    #[serde(skip)]
+    present: Option<Arc<Table>>,
+    /// What it was last called.
+    name: Arc<str>,
+    /// What created it, or first saw it.
+    began: Arc<Event>,
+    /// What dropped it and what brought it back, each time. Another table may have had its name meanwhile.
+    absences: Vector<[Arc<Event>; 2]>,
+    /// Those that it had before it was restored.
+    former_ids: Vector<u64>,
+    /// What made its present version, or dropped it.
+    last: Arc<Event>,
+    /// The oldest first.
+    earlier: Vector<Arc<Earlier>>,
+    dropped: Option<Arc<Dropped>>,
+}
+
+/// What a table had that no version has.
+#[derive(Debug, Serialize, Deserialize)]
+struct Dropped {
+    owner: Option<String>,
+    retention: Option<Retention>,
+    reckoning: Option<Reckoning>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Earlier {
+    made: Arc<Event>,
+    ended: Arc<Event>,
+    /// From the next version that is kept.
+    delta: Delta,
+}
+
+/// A change to one table.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub version: u64,
+    pub stamp: Stamp,
+    pub action: Action,
+    /// The table's rows afterwards.
+    pub rows: u64,
+    /// Those that it deleted, or replaced with others.
+    pub removed_rows: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Action {
+    /// The table was there before versions were kept.
+    Upgrade,
+    Create,
+    Insert,
+    Delete,
+    Update,
+    Alter,
+    Restore,
+    Drop,
+}
+
+impl Action {
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+fn has_versions(name: &str) -> bool {
+    !is_staging(name) && !is_temporary(name) && name != QUERY_HISTORY
+}
+
+impl Past {
+    pub fn of(&self, table_id: u64) -> Option<&Timeline> {
+        self.timelines.get(&table_id)
+    }
+
+    pub fn timelines(&self) -> impl Iterator<Item = &Timeline> {
+        self.timelines.values()
+    }
+
+    /// Dropped or not.
+    pub(crate) fn tables(&self) -> usize {
+        self.timelines.len()
+    }
+
+    /// The files that only earlier versions have, each with its table's name.
+    pub fn files(&self) -> HashMap<SegmentId, (&Arc<Stored>, &str)> {
+        let mut files = HashMap::new();
+        for timeline in self.timelines() {
+            let each = timeline.earlier.iter().flat_map(|earlier| earlier.delta.files());
+            let is_listed =
+                |id| timeline.present.as_ref().is_some_and(|table| table.segments.file(id).is_some());
+            files.extend(
+                each.filter(|file| !is_listed(file.info.id))
+                    .map(|file| (file.info.id, (file, &*timeline.name))),
+            );
+        }
+        files
+    }
+
+    /// What it adds to a checkpoint, counted in segments.
+    pub fn weight(&self) -> usize {
+        let earlier = self.timelines().flat_map(|timeline| &timeline.earlier);
+        earlier.map(|it| it.delta.cost().weight).sum::<f64>() as usize
+    }
+
+    pub(crate) fn forget(&mut self, forgetting: &Forgetting) {
+        for (id, versions) in &forgetting.0 {
+            let Some(timeline) = self.timelines.get_mut(id) else { continue };
+            let versions: HashSet<_> = versions.iter().collect();
+            let mut kept = Vector::<Arc<Earlier>>::new();
+            for earlier in &timeline.earlier {
+                if !versions.contains(&earlier.made.version) {
+                    kept.push_back(earlier.clone());
+                } else if let Some(older) = kept.back_mut() {
+                    Arc::make_mut(older).delta.begin_after(&earlier.delta);
+                }
+            }
+            timeline.earlier = kept;
+            if timeline.is_dropped() && timeline.earlier.is_empty() {
+                self.timelines.remove(id);
+            }
+        }
+    }
+}
+
+impl Timeline {
+    /// From the newest to the oldest, the changes that made the versions which are kept, and any that dropped the table.
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        let earlier = self.earlier.iter().rev().flat_map(|it| {
+            let was_undropped = it.ended.action == Action::Drop && it.ended.version != self.last.version;
+            was_undropped.then_some(&*it.ended).into_iter().chain([&*it.made])
+        });
+        std::iter::once(&*self.last).chain(earlier)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub(crate) fn former_ids(&self) -> &Vector<u64> {
+        &self.former_ids
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.present.is_none()
+    }
+
+    /// What made the oldest version that is kept.
+    pub fn oldest(&self) -> &Event {
+        self.earlier.front().map_or(&self.last, |earlier| &earlier.made)
+    }
+
+    /// The same, of the oldest after which none has been forgotten.
+    pub fn oldest_of_all(&self) -> &Event {
+        let mut oldest = &*self.last;
+        for earlier in self.earlier.iter().rev() {
+            if earlier.ended.version != oldest.version && earlier.ended.action != Action::Drop {
+                break;
+            }
+            oldest = &earlier.made;
+        }
+        oldest
+    }
+
+    /// Takes in what an entry has made of the table, which is `None` if it has dropped it.
+    fn follow(&mut self, table: Option<&Arc<Table>>, version: u64, stamp: &Stamp) {
+        let before = std::mem::replace(&mut self.present, table.cloned());
+        let (delta, removed_rows) = Delta::between(before.as_deref(), table.map(Arc::as_ref));
+        let rows = table.map_or(0, |table| table.rows());
+        let action = match (&before, table) {
+            (_, None) => Some(Action::Drop),
+            (None, _) => Some(Action::Restore),
+            (Some(old), Some(new)) if old.id != new.id => Some(Action::Restore),
+            (Some(old), Some(new)) if old.definition() != new.definition() => Some(Action::Alter),
+            (Some(old), Some(new)) if old.last_loads[0] == new.last_loads[0] => None,
+            (Some(old), _) if removed_rows == 0 && rows > old.rows() => Some(Action::Insert),
+            (Some(old), _) if removed_rows > 0 && rows + removed_rows == old.rows() => Some(Action::Delete),
+            _ => Some(Action::Update),
+        };
+        let event = action.map(|action| Event { version, stamp: stamp.clone(), action, rows, removed_rows });
+        let ended = event.map(|event| std::mem::replace(&mut self.last, event.into()));
+        if let Some(dropped) = ended.clone().filter(|_| before.is_none()) {
+            self.absences.push_back([dropped, self.last.clone()]);
+        }
+        match ended.filter(|_| before.is_some()) {
+            Some(made) => self.earlier.push_back(Earlier { made, ended: self.last.clone(), delta }.into()),
+            None if let Some(newest) = self.earlier.back_mut() => {
+                Arc::make_mut(newest).delta.begin_after(&delta)
+            }
+            None => {}
+        }
+        if let Some(table) = table.filter(|table| *self.name != table.name) {
+            self.name = table.name.as_str().into();
+        }
+    }
+}
+
+impl Snapshot {
+    /// Keeps what the entry that has made this snapshot has taken away from the one `before`.
+    pub(crate) fn keep_past(&mut self, before: &Self, change: &Change, stamp: Option<Stamp>) {
+        let is_first = self.past.last_stamp.is_none();
+        let Some(stamp) = stamp.or_else(|| self.past.last_stamp.as_ref().map(Stamp::by_nobody)) else {
+            return;
+        };
+        self.past.last_stamp = Some(stamp.clone());
+        let only_moves_copies = matches!(change, Change::Holders { .. });
+        if !is_first && self.tables.ptr_eq(&before.tables) {
+            return;
+        }
+        let (version, timelines) = (self.version, &mut self.past.timelines);
+        let mut live = HashSet::new();
+        for table in self.tables.values().filter(|table| has_versions(&table.name)) {
+            live.insert(table.id);
+            match timelines.get(&table.id) {
+                Some(it) if it.present.as_ref().is_some_and(|it| Arc::ptr_eq(it, table)) => {}
+                Some(_) if only_moves_copies => timelines[&table.id].present = Some(table.clone()),
+                Some(_) => {
+                    let timeline = &mut timelines[&table.id];
+                    timeline.follow(Some(table), version, &stamp);
+                    timeline.dropped = None;
+                }
+                None => {
+                    let was_there = before.tables.get(&table.name).is_some_and(|it| it.id == table.id);
+                    let (action, stamp) = match was_there {
+                        true => (Action::Upgrade, stamp.by_nobody()),
+                        false => (Action::Create, stamp.clone()),
+                    };
+                    let last = Event { version, stamp, action, rows: table.rows(), removed_rows: 0 }.into();
+                    let (present, name) = (Some(table.clone()), table.name.as_str().into());
+                    let (absences, former_ids, earlier, dropped) = Default::default();
+                    timelines.insert(
+                        table.id,
+                        Timeline {
+                            present,
+                            name,
+                            began: Arc::clone(&last),
+                            absences,
+                            former_ids,
+                            last,
+                            earlier,
+                            dropped,
+                        },
+                    );
+                }
+            }
+        }
+        let gone = timelines.iter().filter(|(id, it)| it.present.is_some() && !live.contains(*id));
+        for id in Vec::from_iter(gone.map(|(id, _)| *id)) {
+            let timeline = &mut timelines[&id];
+            timeline.dropped = Some(Arc::new(Dropped {
+                owner: before.access.schemas.owners.get(&id).cloned(),
+                retention: timeline.present.as_ref().and_then(|table| table.retention.clone()),
+                reckoning: before.reckonings.get(&id).cloned(),
+            }));
+            timeline.follow(None, version, &stamp);
+        }
+    }
+
+    /// A checkpoint does not store the present tables twice.
+    pub(crate) fn restore_past(&mut self, past: Past) {
+        self.past = past;
+        for table in self.tables.values().filter(|table| has_versions(&table.name)) {
+            if let Some(timeline) = self.past.timelines.get_mut(&table.id) {
+                timeline.present = Some(table.clone());
+            }
+        }
+    }
+}

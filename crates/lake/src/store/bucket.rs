@@ -1,0 +1,111 @@
+//! A folder in an object store whose objects are read and written whole, as a backup's are. Every call blocks.
+
+use ballpark_error::{Code, Error, Result};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::buffered::BufWriter;
+use object_store::{GetOptions, GetRange, ObjectStoreExt, PutMode};
+use tokio::io::AsyncWriteExt;
+
+use super::{canonical, failure, split, store_of, wait, without_secrets};
+
+/// Each request has a time limit, so a large object goes in pieces.
+const PIECE_BYTES: u64 = 8 << 20;
+const PIECES_AT_ONCE: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct Bucket(String);
+
+impl Bucket {
+    pub fn new(place: &str) -> Result<Self> {
+        let place = canonical(place).trim_end_matches('/').to_owned();
+        split(&place)?;
+        Ok(Self(place))
+    }
+
+    pub fn place(&self) -> &str {
+        &self.0
+    }
+
+    pub fn place_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.0)
+    }
+
+    fn failure(&self, name: &str) -> impl Fn(object_store::Error) -> Error + use<> {
+        let place = self.place_of(name);
+        move |error| failure(error).during(&place)
+    }
+
+    /// The name and the size of each object in one of its folders.
+    pub fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
+        let (store, key) = store_of(&self.place_of(folder))?;
+        let objects = wait(store.list_with_delimiter(Some(&key))).map_err(self.failure(folder))?.objects;
+        Ok(objects.into_iter().filter_map(|it| Some((it.location.filename()?.into(), it.size))).collect())
+    }
+
+    /// `None` if there is no such object.
+    pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        let (store, key) = store_of(&self.place_of(name))?;
+        let piece = async |start: u64, if_match: Option<String>| {
+            let range = Some(GetRange::Bounded(start..start + PIECE_BYTES));
+            let reply = store.get_opts(&key, GetOptions { range, if_match, ..GetOptions::default() }).await?;
+            let about = reply.meta.clone();
+            reply.bytes().await.map(|bytes| (bytes, about))
+        };
+        let whole = async {
+            let (first, about) = piece(0, None).await?;
+            let starts = (PIECE_BYTES..about.size).step_by(PIECE_BYTES as usize);
+            let rest =
+                stream::iter(starts).map(|start| piece(start, about.e_tag.clone())).buffered(PIECES_AT_ONCE);
+            let append = async |mut all: Vec<u8>, (bytes, _): (Bytes, _)| {
+                all.extend_from_slice(&bytes);
+                Ok(all)
+            };
+            rest.try_fold(first.into(), append).await
+        };
+        match wait(whole) {
+            Ok(bytes) => Ok(Some(bytes.into())),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.failure(name)(error)),
+        }
+    }
+
+    /// The object appears whole or not at all.
+    pub fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let (store, key) = store_of(&self.place_of(name))?;
+        if bytes.len() as u64 <= PIECE_BYTES {
+            return wait(store.put(&key, bytes.into())).map(drop).map_err(self.failure(name));
+        }
+        let mut writer =
+            BufWriter::with_capacity(store, key, PIECE_BYTES as usize).with_max_concurrency(PIECES_AT_ONCE);
+        let mut pieces = bytes.chunks(PIECE_BYTES as usize).map(|piece| bytes.slice_ref(piece));
+        let written =
+            pieces.try_for_each(|piece| wait(writer.put(piece))).inspect_err(|_| _ = wait(writer.abort()));
+        written.map_err(self.failure(name))?;
+        wait(writer.shutdown())
+            .map_err(|error| Error::transient(Code::StoreUnreachable, without_secrets(error)))
+    }
+
+    /// Returns false, and writes nothing, if there is such an object already.
+    pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        let (store, key) = store_of(&self.place_of(name))?;
+        match wait(store.put_opts(&key, bytes.into(), PutMode::Create.into())) {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(self.failure(name)(error)),
+        }
+    }
+
+    pub fn delete(&self, names: &[String]) -> Result<()> {
+        let (store, _) = store_of(&self.0)?;
+        let keys: Result<Vec<_>> = names.iter().map(|name| Ok(split(&self.place_of(name))?.1)).collect();
+        let mut outcomes = store.delete_stream(stream::iter(keys?).map(Ok).boxed());
+        while let Some(outcome) = wait(outcomes.next()) {
+            match outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure("")(error)),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! What a coordinator and a worker each keep of the layouts.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use ballpark_replication::{Replication, SegmentStore};
+use ballpark_scheduler::pool::Pool;
+use ballpark_transport::Router;
+
+use crate::projection::{self, LayoutOptions, Projections};
+use crate::seek::{self, Seeking};
+use crate::stored::{self, Dealing, KnownChanges, StoredEdges};
+
+pub struct Layouts {
+    pub replication: Arc<Replication>,
+    pub projections: Projections,
+    pub(crate) known_changes: KnownChanges,
+}
+
+impl Deref for Layouts {
+    type Target = Arc<Replication>;
+
+    fn deref(&self) -> &Arc<Replication> {
+        &self.replication
+    }
+}
+
+impl Layouts {
+    pub fn new(replication: Arc<Replication>, options: LayoutOptions) -> Arc<Self> {
+        Arc::new(Self {
+            replication,
+            projections: Projections::new(options),
+            known_changes: KnownChanges::default(),
+        })
+    }
+
+    pub fn routes(self: &Arc<Self>, router: Router) -> Router {
+        stored::coordinator_routes(projection::routes(router, self), self)
+    }
+}
+
+pub struct LayoutStore {
+    pub segment_store: Arc<SegmentStore>,
+    pub stored: StoredEdges,
+    pub dealing: Dealing,
+    pub(crate) seeking: Seeking,
+    /// The threads that tasks compute on.
+    pub pool: Pool,
+    /// For short jobs that other workers' jobs wait for.
+    pub probes: Pool,
+}
+
+impl Deref for LayoutStore {
+    type Target = Arc<SegmentStore>;
+
+    fn deref(&self) -> &Arc<SegmentStore> {
+        &self.segment_store
+    }
+}
+
+impl LayoutStore {
+    pub fn open(segment_store: Arc<SegmentStore>, pool: Pool, probes: Pool) -> Result<Arc<Self>> {
+        let (stored, seeking) = (StoredEdges::open(&segment_store.dir)?, Seeking::new(pool.threads()));
+        Ok(Arc::new(Self { segment_store, stored, dealing: Dealing::default(), seeking, pool, probes }))
+    }
+
+    pub fn routes(self: &Arc<Self>, router: Router) -> Router {
+        stored::worker_routes(seek::routes(projection::worker_routes(router, self), self), self)
+    }
+
+    /// Does the background work, for as long as the worker runs.
+    pub async fn run(self: &Arc<Self>) {
+        tokio::join!(stored::keep_laid_out(self), stored::keep_ordered(self));
+    }
+}

@@ -1,0 +1,360 @@
+//! A worker's background work on its stored edges: making the side files that its tasks have wished for, following its
+//! partners' changes, and sweeping.
+//!
+//! Missing files are made in *passes*. A pass takes as many segments as its memory allows, leaves out those that another
+//! holder has done or is doing, and seeks the distinct keys of the rest in one exchange, for all the wanted columns. Its
+//! threads give way to no query, or the queries that seek would keep their own cure from running. A pass waits for the
+//! last of its holders, so two run side by side, and one computes while the other waits. Files that are merely
+//! out of date are made again one segment at a time, on threads that do give way.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::ArrayRef;
+use ballpark_catalog::Located;
+use ballpark_error::{Code, Error, Result};
+use ballpark_execute::stored::{
+    Laid, Mark, Standing, StoredEdge, Taken, all_values, sought_together, values_for_side_files,
+};
+use ballpark_scheduler::pool::{Pool, Priority, blocking};
+use ballpark_storage::{Segment, SegmentId, SideName, build_side_file};
+use itertools::Itertools;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::deal::keep_dealt;
+use super::fetch;
+use super::folder::About;
+use super::follow::Follower;
+use super::forward::{NewFile, Outbox};
+use super::join::Seeker;
+use super::wishes::{Order, Work};
+use crate::LayoutStore;
+use crate::seek::Lane;
+
+/// The questions of a dashboard come together, and their columns are best laid out together.
+const GATHER_WISHES_FOR: Duration = Duration::from_millis(300);
+const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(2);
+/// A join is given up, until a task wishes for it again, once so many passes in a row have failed for a passing cause.
+const MOST_FAILURES: u32 = 5;
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
+/// The holder that a segment was left to may fail at it, or be stopped by a cancel.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const TIDY_EVERY: Duration = Duration::from_secs(10);
+/// A pass may take one part in so many of the memory. As a relay, its worker needs about as much again.
+const SHARE_OF_MEMORY: usize = 32;
+/// What a row takes while its key is sought, and what each of its values adds.
+const BYTES_A_ROW: usize = 64;
+const BYTES_A_VALUE: usize = 32;
+/// A cancel must not wait for the sorting of more keys than this.
+const MOST_ROWS: usize = 2 << 20;
+/// A pass that is broken off is lost, so the next has half the rows, down to one part in two to this power.
+const MOST_HALVINGS: u32 = 5;
+
+/// Runs for as long as the worker does.
+pub async fn keep_laid_out(node: &Arc<LayoutStore>) {
+    let (outbox, [to_make, to_help, to_renew]) = (Arc::new(Outbox::default()), <[Notify; 3]>::default());
+    let wake = async {
+        loop {
+            node.stored.wished.notified().await;
+            to_make.notify_one();
+            to_renew.notify_one();
+        }
+    };
+    tokio::join!(
+        wake,
+        grant_wishes(node, Work::Making, (&to_make, Some(&to_help)), &outbox),
+        grant_wishes(node, Work::Making, (&to_help, None), &outbox),
+        grant_wishes(node, Work::Renewing, (&to_renew, None), &outbox),
+        keep_dealt(node),
+        outbox.deliver(node),
+        fetch::follow_arrivals(node),
+        tidy(node)
+    );
+}
+
+/// To be called after reading one of these segments gave the error `corrupt`. Removes their damaged side files.
+pub async fn distrust(node: &Arc<LayoutStore>, segments: Vec<SegmentId>) {
+    let node = node.clone();
+    let check = move || {
+        node.stored.files.distrust(&segments);
+        node.dealing.forget_views();
+        Ok(())
+    };
+    _ = blocking(check).await;
+}
+
+/// The `helper` is woken whenever there is more to do than one pass can take.
+async fn grant_wishes(
+    node: &Arc<LayoutStore>,
+    work: Work,
+    (wished, helper): (&Notify, Option<&Notify>),
+    outbox: &Arc<Outbox>,
+) {
+    let (stored, pool, mut halvings) = (&node.stored, &node.pool.twin_of(1), 0);
+    loop {
+        wished.notified().await;
+        sleep(GATHER_WISHES_FOR).await;
+        let (_needed, mut left, mut failures) = (stored.consent.need(), Vec::new(), 0);
+        while stored.wishes.lock().is_due(work) {
+            stored.consent.until_given().await;
+            let most_rows =
+                |columns| if work == Work::Making { rows_of_a_pass(columns) >> halvings } else { 0 };
+            let Some(order) = stored.wishes.lock().take_next(work, most_rows) else { break };
+            helper.filter(|_| stored.wishes.lock().is_due(work)).inspect(|it| it.notify_one());
+            let outcome = tokio::select! {
+                outcome = lay_out(node, (pool, work), order.clone(), outbox.clone()) => outcome,
+                () = stored.consent.until_lapsed() => {
+                    stored.wishes.lock().put_back(work, order);
+                    halvings = MOST_HALVINGS.min(halvings + 1);
+                    continue;
+                }
+            };
+            halvings = halvings.saturating_sub(1);
+            failures = if outcome.is_ok() { 0 } else { failures + 1 };
+            match outcome {
+                Ok(segments) => left.extend((!segments.is_empty()).then_some(Order { segments, ..order })),
+                Err(error) => {
+                    tracing::debug!(%error, "could not lay out a join");
+                    if error.is_transient() && error.code != Code::NoRoom && failures < MOST_FAILURES {
+                        stored.wishes.lock().put_back(work, order);
+                    } else {
+                        stored.wishes.lock().give_up(&order.join);
+                        drop(order);
+                    }
+                    sleep(if error.code == Code::NoRoom { WAIT_FOR_ROOM } else { WAIT_AFTER_FAILURE }).await;
+                }
+            }
+            if !left.is_empty() && !stored.wishes.lock().is_due(work) {
+                sleep(LOOK_AGAIN_AFTER).await;
+                left.drain(..).for_each(|order| stored.wishes.lock().put_back(work, order));
+            }
+        }
+    }
+}
+
+fn rows_of_a_pass(columns: usize) -> u64 {
+    MOST_ROWS.min(ballpark_memory::total() / SHARE_OF_MEMORY / (BYTES_A_ROW + BYTES_A_VALUE * columns)) as u64
+}
+
+/// Returns the segments that it has left to other holders.
+async fn lay_out(
+    node: &Arc<LayoutStore>,
+    (pool, work): (&Pool, Work),
+    mut order: Order,
+    outbox: Arc<Outbox>,
+) -> Result<Vec<(Arc<Segment>, Vec<String>)>> {
+    order.segments.iter_mut().for_each(|(_, holders)| holders.retain(|it| *it != node.address));
+    let mut left = Vec::new();
+    let (lane, priority, _claim) = match work {
+        Work::Making => {
+            let (own, claim) = consult_holders(node, &order).await;
+            left.extend(order.segments.extract_if(.., |(segment, _)| !own.contains(&segment.file_id())));
+            (Lane::Reserved, Priority::FIRST, Some(claim))
+        }
+        Work::Renewing => (Priority::Background.into(), Priority::Background, None),
+    };
+    let ids = order.segments.iter().map(|(segment, _)| segment.file_id()).collect_vec();
+    let pass = Pass { node: node.clone(), runtime: Handle::current(), order, lane, outbox };
+    let outcome = pool.run(priority, move || pass.make_files()).await;
+    if outcome.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+        node.distrust(&ids).await;
+        distrust(node, ids).await;
+    }
+    outcome.map(|()| left)
+}
+
+/// Fetches the files that other holders have made, and returns the segments that none of them is laying out. Those are
+/// this worker's until the claim is dropped.
+async fn consult_holders(node: &Arc<LayoutStore>, order: &Order) -> (HashSet<SegmentId>, impl Drop + use<>) {
+    let locate = |(segment, holders): &(Arc<Segment>, Vec<String>)| Located {
+        id: segment.file_id(),
+        holders: holders.clone(),
+    };
+    let columns = order.columns.iter().map(|taken| taken.identity).collect_vec();
+    let (segments, log) = (order.segments.iter().map(locate).collect_vec(), order.follower.log());
+    let claimed = node.stored.claims.claim((&node.peers, &node.address), &columns, &segments).await;
+    let is_of_use = |name: &SideName| columns.contains(&name.column) && log.step_of(name.mark).is_some();
+    fetch::side_files(node, &segments, is_of_use).await;
+    claimed
+}
+
+/// One order, on a thread that computes.
+struct Pass {
+    node: Arc<LayoutStore>,
+    runtime: Handle,
+    order: Order,
+    lane: Lane,
+    outbox: Arc<Outbox>,
+}
+
+/// A file that is to be made.
+#[derive(Clone)]
+struct Due {
+    taken: Taken,
+    /// The one that it replaces, if that can be patched.
+    patched: Option<Laid>,
+    /// The bytes of the one that it replaces.
+    freed: u64,
+}
+
+impl Pass {
+    fn make_files(&self) -> Result<()> {
+        let (judge, mut together) = (self.edge(self.order.columns.clone()), Vec::new());
+        for (segment, holders) in &self.order.segments {
+            self.deal_files((segment, holders), &judge)?;
+            let (patched, missing): (Vec<_>, Vec<_>) =
+                self.due(&judge, segment).into_iter().partition(|due| due.patched.is_some());
+            // No column takes much less than a bit for each row, so this saves seeking for files that cannot be kept.
+            if missing.iter().any(|due| due.freed == 0) {
+                self.require_room(segment.info().stored_rows / 8)?;
+            }
+            self.make_alone((segment, holders), &patched)?;
+            if segment.info().stored_rows > rows_of_a_pass(self.order.columns.len()) {
+                self.make_alone((segment, holders), &missing)?;
+            } else if !missing.is_empty() {
+                together.push((segment.clone(), holders, missing));
+            }
+        }
+        if together.is_empty() {
+            return Ok(());
+        }
+        let is_due = |taken: &&Taken| together.iter().flat_map(|it| &it.2).any(|due| due.taken == **taken);
+        let taken = self.order.columns.iter().filter(is_due).cloned().collect_vec();
+        let (edge, segments) =
+            (self.edge(taken.clone()), together.iter().map(|it| it.0.clone()).collect_vec());
+        let values = sought_together(&edge, &segments, &ballpark_memory::carry_on)?;
+        for ((segment, holders, missing), values) in together.iter().zip(values) {
+            for (taken, values) in taken.iter().zip(values) {
+                if let Some(due) = missing.iter().find(|due| due.taken == *taken) {
+                    self.keep((segment, holders), due, &values)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A table is often dealt only after its first queries have had it laid out. The files that those left need only be
+    /// put in the new order.
+    fn deal_files(&self, (segment, holders): (&Segment, &[String]), judge: &StoredEdge) -> Result<()> {
+        let stored = &self.node.stored;
+        for (at, taken) in self.order.columns.iter().enumerate() {
+            if stored.files.find(segment.file_id(), taken.identity).is_none()
+                && let Some((file, mark)) = stored.open_undealt(&self.order.join, segment, taken)
+                && judge.standing(segment, at, mark) != Standing::Useless
+            {
+                let due = Due { taken: taken.clone(), patched: None, freed: 0 };
+                self.keep_at(mark, (segment, holders), &due, &all_values(&file, &taken.data_type)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For files that are patched, and for a segment that is too large for a pass.
+    fn make_alone(&self, (segment, holders): (&Arc<Segment>, &[String]), due: &[Due]) -> Result<()> {
+        let rows = segment.info().stored_rows.max(1) as usize;
+        for some in due.chunks((ballpark_memory::total() / SHARE_OF_MEMORY / (BYTES_A_VALUE * rows)).max(1)) {
+            let (taken, laid): (Vec<_>, Vec<_>) =
+                some.iter().map(|it| (it.taken.clone(), it.patched.clone())).unzip();
+            let values =
+                values_for_side_files(&self.edge(taken), segment, &laid, &ballpark_memory::carry_on)?;
+            some.iter()
+                .zip(values)
+                .try_for_each(|(due, values)| self.keep((segment, holders), due, &values))?;
+        }
+        Ok(())
+    }
+
+    fn edge(&self, taken: Vec<Taken>) -> Arc<StoredEdge> {
+        let Order { join, partner, follower, .. } = &self.order;
+        let seeker = Seeker {
+            node: self.node.clone(),
+            runtime: self.runtime.clone(),
+            partner: partner.clone(),
+            lane: self.lane,
+            stop: Arc::new(ballpark_memory::carry_on),
+            spent: Arc::default(),
+        };
+        StoredEdge::new(join.keys.clone(), taken, (partner.mark, follower.log()), Box::new(seeker))
+    }
+
+    /// `judge` has all the columns of the order.
+    fn due(&self, judge: &StoredEdge, segment: &Segment) -> Vec<Due> {
+        let (Order { join, partner, follower, columns, .. }, stored) = (&self.order, &self.node.stored);
+        let log = follower.log();
+        let due = |(at, taken): (usize, &Taken)| {
+            let old = stored.files.find(segment.file_id(), taken.identity);
+            let laid = old.and_then(|file| stored.open_file(join, segment, file.name));
+            let will_do = |mark| {
+                let is_current = judge.standing(segment, at, mark) == Standing::Current;
+                is_current && !Follower::will_soon_forget(&log, mark)
+                    || log.step_of(mark) > log.step_of(partner.mark)
+            };
+            (!laid.as_ref().is_some_and(|&(_, mark)| will_do(mark))).then(|| Due {
+                taken: taken.clone(),
+                patched: laid.filter(|&(_, mark)| judge.standing(segment, at, mark) != Standing::Useless),
+                freed: old.map_or(0, |file| file.bytes),
+            })
+        };
+        columns.iter().enumerate().filter_map(due).collect()
+    }
+
+    fn keep(&self, segment: (&Segment, &[String]), due: &Due, values: &ArrayRef) -> Result<()> {
+        self.keep_at(self.order.partner.mark, segment, due, values)
+    }
+
+    fn keep_at(
+        &self,
+        mark: Mark,
+        (segment, holders): (&Segment, &[String]),
+        due: &Due,
+        values: &ArrayRef,
+    ) -> Result<()> {
+        ballpark_memory::carry_on()?;
+        let Order { join, partner, .. } = &self.order;
+        let name = SideName {
+            segment: segment.file_id(),
+            column: due.taken.identity,
+            mark,
+            rows: segment.info().stored_rows,
+        };
+        let file = build_side_file(join.id_of(name, segment), values)?;
+        self.require_room((file.len() as u64).saturating_sub(due.freed))?;
+        let about = About { join: join.clone(), column: due.taken.column };
+        self.node.stored.put(&about, name, &file)?;
+        self.outbox.post(holders, NewFile { about, name, terms: partner.terms.clone() });
+        Ok(())
+    }
+
+    fn require_room(&self, bytes: u64) -> Result<()> {
+        match self.node.stored.make_room(&self.node.store, bytes)? {
+            true => Ok(()),
+            false => Err(Error::transient(Code::NoRoom, "side files have taken their budget")),
+        }
+    }
+}
+
+async fn tidy(node: &Arc<LayoutStore>) {
+    let stored = &node.stored;
+    loop {
+        sleep(TIDY_EVERY).await;
+        node.dealing.tidy();
+        if stored.is_idle() && !node.dealing.has_wishes() {
+            continue;
+        }
+        let worker = node.clone();
+        if let Err(error) = blocking(move || worker.stored.sweep(&worker.store, &worker.dealing)).await {
+            tracing::warn!(%error, "could not sweep the side files");
+        }
+        let marks = stored.marks();
+        for follower in stored.followers.all() {
+            if !follower.trim(&marks).await && !stored.wishes.lock().follows(&follower) {
+                stored.followers.remove(&follower);
+            } else if let Err(error) = follower.catch_up(&node.peers, None).await {
+                tracing::debug!(%error, "could not follow a partner's changes");
+            }
+        }
+    }
+}

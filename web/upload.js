@@ -1,0 +1,37 @@
+// Making a private table of a spreadsheet, or of any other file that a load can read.
+
+import * as api from './api.js';
+import { count } from './digits.js';
+import { byId, visible } from './dom.js';
+
+const nameFor = (file) =>
+  file.name
+    .replace(/\.[^.]*$/, '')
+    .toLowerCase()
+    .replace(/[^\p{L}\p{N}]+/gu, '_');
+
+export function wireUpload(onUploaded) {
+  const [dialog, form, outcome] = [byId('uploading'), byId('upload-form'), byId('upload-outcome')];
+  const { file, table, sheet, above, send } = form.elements;
+  byId('upload').onclick = () => {
+    form.reset();
+    outcome.textContent = '';
+    dialog.showModal();
+  };
+  byId('upload-close').onclick = () => dialog.close();
+  file.onchange = () => (table.value = file.files.length ? nameFor(file.files[0]) : '');
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const name = `private.${table.value.trim().toLowerCase()}`;
+    [send.disabled, outcome.textContent] = [true, 'Uploading…'];
+    try {
+      const reading = { sheet: sheet.value.trim(), skip_lines: above.value };
+      const { rows, notes } = await api.upload(name, file.files[0], reading);
+      outcome.textContent = visible([`${name} has ${count(rows, 'row')}.`, ...notes].join(' '));
+      onUploaded();
+    } catch ({ message }) {
+      outcome.textContent = visible(message);
+    }
+    send.disabled = false;
+  };
+}
