@@ -3,8 +3,20 @@
 One file for each design decision: the problem, the options with their numbers, and why one was chosen. An entry is true
 of the day on which it was written. [The manual](../docs) says what holds today.
 
+- [Where the time goes](where-the-time-goes.md) has the main job's phases and requests beside the hardware's limits, on 400 machines and on 40.
 - [bugs/](bugs) has one file for each cause of a bug. Those named `in-*.md` list the early bugs of one part.
-- [checks/](checks) has the records of checks and of large runs.
+- [checks/](checks) has the records of checks and of large runs, among them [the promises on one engine](checks/the-promises-on-one-engine.md) and [after its growth](checks/the-check-at-b78bbde8.md), [the final figures](checks/the-final-figures.md), [earlier results](checks/results-up-to-73ddae8f.md), [the three sizes of the main job](checks/the-three-sizes.md) and [the earlier runs on separate machines](checks/runs-on-separate-machines.md) up to `a7f2f318`.
+
+## One engine
+
+- [One engine, from two forks](one-engine.md)
+- [The catalog, storage, backups and the command line](one-engine/catalog-and-backups.md)
+- [Transactions, writers and undo](one-engine/transactions.md)
+- [Retention and undo](one-engine/retention.md)
+- [Loads, copies and upkeep](one-engine/loads-and-copies.md)
+- [The sampler](one-engine/sampler.md)
+- [SQL and protocols](one-engine/sql-and-protocols.md)
+- [Files, lakes, feeds and the console](one-engine/files.md)
 
 ## Sampling and intervals
 
@@ -20,21 +32,39 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Winning the rows back](winning-the-rows-back.md). *Its allowances are superseded by [one rule for intervals](one-rule-for-intervals.md).*
 - [Misleading the rule](misleading-the-rule.md)
 - [Percentiles: a histogram, with a variance from bundles of pairs](percentiles.md)
-- [What exact percentiles and distinct counts cost](percentiles-and-distinct-counts.md)
+- [What exact percentiles and distinct counts cost](percentiles-and-distinct-counts.md). *Where the values fit in memory it is superseded by [the next](values-in-the-first-pass.md).*
+- [Keeping each group's values in the first pass](values-in-the-first-pass.md)
 - [Estimating queries that go on from their groups](nested-queries.md)
+- [Estimates for an analyst's second questions](second-questions.md)
+- [Stopping at a sign or a width](stopping-at-a-sign-or-a-width.md)
 - [Reading less: strata that a query makes for itself](focus.md)
 - [A partner's fraction in a focused query](counting-partners.md)
 - [What a focused round pays for searching](the-cost-of-searching.md)
-- [Sizing the first round by the question](sizing-the-first-round.md)
+- [Sizing the first round by the question](sizing-the-first-round.md). *Superseded by [runs and strides](runs-and-strides.md).*
+- [Bounding a quotient by its own values](bounding-quotients.md)
+- [Where the CPU to usable goes, and focusing by periods](focusing-by-periods.md)
+- [Provisional columns, and stopping for most groups](provisional-columns.md)
+- [A stop waits for the groups that may yet pass](undecided-groups.md)
 
 ## Storage
 
 - [Segments are not Parquet](segment-format.md)
 - [Decoding less](decoding-less.md)
 - [One format for column ids, side files and masks](one-new-format.md)
+- [Columns come and go without a rewrite](column-maps.md)
+- [Skipping segments by value](skipping-by-value.md)
 - [A cheaper row](a-cheaper-row.md)
+- [The loop: buffers, pages, formulas and groups](the-loop.md)
+- [The way to exact: two cliffs, the cold start and the loop](the-way-to-exact.md)
+- [A page at a time: the fused loop, and what corrections cost a scan](a-page-at-a-time.md)
+- [Sums by cell, in a plain scan](sums-by-cell.md)
+- [Excerpts: copies of outliers, and of the rows of busy values](excerpts.md)
+- [Few pages of each segment: what a usable answer costs among billions of rows](few-pages-of-each-segment.md)
+- [Orders by value, and the strata that are to follow](orders-by-value.md)
+- [Runs and strides: a small first round that is not read in vain](runs-and-strides.md)
 - [Reading from disks](reading-from-disks.md)
 - [Compaction](compaction.md)
+- [Masks: versions that the catalog can add up, and compaction under writers](masks.md)
 - [Removing files safely](removing-files-safely.md)
 - [A full disk](a-full-disk.md)
 
@@ -43,22 +73,32 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Planning: DataFusion's front end, and our own join graph](planning.md)
 - [Measuring filters before a plan is settled](measuring-before-planning.md)
 - [SQL as analysts and their tools write it](analysts-sql.md)
+- [SQL for pricing: ASOF JOIN, first rows and calendars](pricing-sql.md)
 - [What DataFusion answers otherwise](what-datafusion-answers-otherwise.md)
 - [What the optimiser gets wrong](what-the-optimiser-gets-wrong.md)
 - [The rules that are trusted](the-rules-that-are-trusted.md)
 
 ## Joins and projections
 
-- [Perfect hash joins](perfect-hash-joins.md)
+- [Planning a many-to-one join as columns](planning-joined-columns.md)
+- [Partners as arrays by slot](partners-by-slot.md)
+- [Keeping a partner's codes by row](codes-by-row.md)
+- [Perfect hash joins](perfect-hash-joins.md). *For most joins on a unique key it is superseded by [joined columns](planning-joined-columns.md).*
 - [Getting a lookup table to every worker](fetching-a-lookup.md)
-- [A lookup table too large to cache](a-lookup-too-large-to-cache.md)
+- [A lookup table too large to cache](a-lookup-too-large-to-cache.md). *Its index lookup is superseded by [joined columns](planning-joined-columns.md) and [side files](side-files.md).*
 - [A lookup that outlives a change to its table](editions.md)
 - [Replies say what they rest on](replies-say-what-they-rest-on.md)
 - [The shuffled ripple join](shuffled-ripple.md). *Its protocol is superseded by [the second design](shuffle-second-design.md).*
-- [The shuffle, rebuilt](shuffle-second-design.md)
+- [The shuffle, rebuilt](shuffle-second-design.md). *Its first rounds are superseded by [a shuffle with no search](a-shuffle-with-no-search.md).*
+- [A many-to-many join whose cost does not follow the table](a-shuffle-with-no-search.md)
+- [The many-to-many join at scale: portions, cells and a plain scan](joining-by-cell.md)
 - [Key filters between two samples](filters-between-two-samples.md)
-- [Projections](projections.md)
-- [Joining a projection by lookups](joining-a-projection-by-lookups.md)
+- [Projections](projections.md). *For most joins it is superseded by [joined columns](planning-joined-columns.md), [side files](side-files.md) and [dealing](dealing-segments.md).*
+- [Side files, for partners that fit no worker](side-files.md)
+- [Laying out by one shuffle](laying-out-by-one-shuffle.md)
+- [A cold cluster, and a layout that changes under load](a-cold-cluster.md)
+- [Dealing each segment, in place of a dealt copy](dealing-segments.md)
+- [Joining a projection by lookups](joining-a-projection-by-lookups.md). *For most joins it is superseded by [side files](side-files.md).*
 - [A layout that holds still under load](a-steady-layout.md)
 
 ## Queries with no estimates
@@ -66,17 +106,21 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Running what cannot be estimated](exact-only.md)
 - [Planning exact-only queries from statistics](planning-exact-queries.md)
 - [An exact-only query's work across a loss, and answers of any size](exact-work-across-a-loss.md)
+- [Everyday queries](everyday-queries.md)
 
 ## Scheduling and overload
 
 - [What carries a round's tasks](transport.md)
 - [Scheduling: when to hedge, and who goes first](scheduling.md)
 - [Fairness between users](fairness.md)
-- [Admission control](admission-control.md)
+- [Admission control](admission-control.md). *Its rule for whom to refuse is superseded by [bursts](bursts.md).*
+- [Bursts: admitting what can be served, user by user](bursts.md)
 - [Small rounds, and the backlog after an outage](small-rounds-and-backlogs.md)
 - [A resumed query keeps its priority](resuming-in-the-background.md)
 - [The first line, in a burst](the-first-line.md)
 - [The p99 after an overload](the-p99-after-an-overload.md)
+- [One budget for lateness](one-budget-for-lateness.md)
+- [The first minute of a slow machine](the-first-minute-of-a-slow-machine.md)
 - [Where the slowest queries wait while machines fail](the-tail-under-faults.md)
 - [Queries that want all the memory](greedy-queries.md)
 - [An idle node gives its memory back](idle-memory.md)
@@ -87,7 +131,11 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Partitions follow the data, and not the workers](partitions-follow-the-data.md)
 - [Growing the number of partitions](growing-the-partitions.md)
 - [What a query costs on a thousand workers](a-thousand-workers.md)
-- [Keeping a thousand workers answering](rounds-on-a-thousand-workers.md)
+- [Keeping a thousand workers answering](rounds-on-a-thousand-workers.md). *Its merge tree and throttle are superseded by [the next](one-visit-to-each-worker.md).*
+- [One visit to each worker](one-visit-to-each-worker.md)
+- [A stand-in for slow holders](stand-ins.md)
+- [What grows with the cluster](what-grows-with-the-cluster.md)
+- [Small writes that cost by their rows](small-writes.md)
 - [A catalog of production's size](a-catalog-of-productions-size.md)
 - [The collapse at sixteen billion](the-collapse.md)
 
@@ -95,20 +143,31 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 
 - [The catalog is a log, and its reads go through Raft](catalog-as-a-log.md)
 - [A catalog member's disk is never trusted on its own word](catalog-members.md)
-- [Mirroring the catalog on the workers](mirroring-the-catalog.md)
+- [Mirroring the catalog on the workers](mirroring-the-catalog.md). *On five hosts or more, its quorums are superseded by [a bounded one](a-bounded-quorum-for-the-catalog.md).*
 - [A bounded quorum for the catalog's mirrors](a-bounded-quorum-for-the-catalog.md)
 - [Sixty-four loaders fill the catalog](a-full-catalog.md)
 - [Placement is kept in the catalog, not hashed](placement.md)
+- [Zones, and repair that grows with the cluster](zones.md)
+- [Going on without lost rows](lost-rows.md)
+- [Earlier versions of a table are deltas in the catalog](earlier-versions.md)
+- [A backup's place keeps its versions, and may be a bucket](backups-keep-their-versions.md)
+- [The catalog within etcd's quota](the-catalog-within-its-quota.md)
 - [Telling a cut from an outage](cut-off-or-outage.md)
 - [No wall clock is trusted](steady-clocks.md)
 
 ## Loading and correcting
 
+- [Changes by key, with no index and no lock](changes-by-key.md)
+- [Holding a retention at every long gap](holding-a-retention-at-every-gap.md)
 - [Loading through a spool](loading-through-a-spool.md)
 - [Loading from object stores](loading-from-object-stores.md)
+- [A load that waits for nobody](a-load-that-waits-for-nobody.md)
 - [Telling a table's files from plain ones, and which version of an Iceberg table is current](telling-a-tables-files.md)
 - [Loads that were acknowledged, and were not what was given](loads-that-differ-from-their-files.md)
-- [Correcting rows by rewriting segments](correcting-by-rewriting.md)
+- [Correcting rows by rewriting segments](correcting-by-rewriting.md). *Superseded by [masks](correcting-by-masks.md), but for corrections of most of a segment.*
+- [Finding the rows of a correction, and committing it among other writers](correcting-by-masks.md)
+- [What a small correction costs](what-a-small-correction-costs.md)
+- [The syncs before an acknowledgment](syncs-before-an-acknowledgment.md)
 
 ## Clients and access
 
@@ -116,7 +175,10 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Who holds a connection, and for how long](stopping-and-strangers.md)
 - [Serving PostgreSQL's clients](postgres-clients.md)
 - [Grants, sign-in and the history of queries](grants-and-history.md)
+- [What a query cost, by step and by node](what-a-query-cost.md)
+- [Shutting a person out](shutting-a-person-out.md)
 - [An embedded cluster, and files in SQL](an-embedded-cluster.md)
+- [Schemas, and tables of one's own](schemas.md)
 - [The console's time left](time-left.md)
 
 ## Testing
@@ -124,4 +186,5 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Tests judge the engine from outside, and are shown to bite](judging-from-outside.md)
 - [The fault suite](fault-suite.md)
 - [A shorter `make test`](a-shorter-make-test.md)
+- [Taking `cluster` apart](services.md)
 - [The work that is kept aside](the-work-that-is-kept-aside.md)

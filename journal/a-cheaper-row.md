@@ -37,7 +37,7 @@ from about 100 to 20 meanwhile, and the first two rows are single runs, so belie
 | Sums in one pass, the first look, and shared codes (`0d395348`) | 0.34 | 0.95 |
 
 The other five changes took the question of 184,000 groups from 1.8 to 0.56 to usable and from 5.6 to 2.0 to exact, and
-the headline only from 0.52 to 0.43 and from 1.26 to 1.13. [The whole](../docs/performance.md#exploring-one-table) is 2.6 times
+the headline only from 0.52 to 0.43 and from 1.26 to 1.13. [The whole](checks/results-up-to-73ddae8f.md#exploring-one-table) is 2.6 times
 cheaper on both counts, [distinct counts](percentiles-and-distinct-counts.md) included. **Both aims are missed.**
 
 On Larkspur's joins, with 40 million events and fixed layouts, the headline gained 12% to 27% to exact, in one run of each
@@ -60,6 +60,8 @@ another, with profiles that were alike.
   56% read in place of 27%. The request's column now wins. A focus that is set later still gets none on that key.
 
 ## What stands between the loop and the roofline
+
+[A later entry](the-loop.md) follows these leads.
 
 The headline's plain scan now costs about 7 ns a row, against the roofline's 2.6. But it is only 0.42 of that query's
 1.1 core-seconds to exact. By its rounds, on a busy host:

@@ -44,3 +44,16 @@ The 1,224 names that `tests/defects` collects were the same after the cases of S
 - `main.rs` takes the last 60 s of the build, since it instantiates the futures of every crate below it. Boxing them where they leave a crate was not tried.
 - The `apart` stage leaves over half of its cycles idle. The long Rust tests could use them at idle priority. That was not tried.
 - Two cores also eased 36 of the `apart` tests, nearly all of which judge memory: their nodes had two threads where they had had five. They borrow three cores from their neighbours, with the fixture `five_cores`.
+
+## After the merge
+
+The merged suite took 23 minutes after its build: faults 157 s, `apart` 174, `wide` 79, the serial Rust tests 268, the long tests beside the clients 251, and the defects beside the short tests 427.
+
+| Change | Its gain by itself |
+|---|---|
+| The serial tests that wait for a layout run as three lists, each on a third of the cores. Those that judge memory keep the whole machine, since their threads follow their cores. | 99 s, calculated from each test's time |
+| The four tests that judge speed alone are marked `speed`, and `make bench-limits` runs them. | Some seconds, and no failure by chance |
+| The untimed tests run first. | None, but a wrong answer shows after 7 minutes, where it took 23. |
+
+**It still misses 20 minutes.** The first run in that order took about 22: the defects 454 s, the long tests 245, the layouts 105, faults 168, `apart` 178, and under three minutes for the rest.
+The side files' list took 105 s on a third of the cores, where it had taken 77 on all. The defects end two minutes after the short tests beside them, on half of the machine, so they are the next to try.

@@ -17,6 +17,20 @@
 **The cost.** If the budget has no room for both, a cluster that is never quiet does not widen a projection for a cheap query.
 A leader still forgets that a projection which has been dropped turned out too large, so the next may try it once more.
 
+## A build that never ends
+
+With two corrections a second, an exploring question cost twice what it did without. We suspected the partners' caches, and a flat profile seemed to agree, with a gather at its top. Call stacks showed otherwise:
+34% of the cluster's time went to dealing rows for one projection, which five distinct counts had wished for. Every UPDATE emptied it, so it was never built, and meanwhile its table was not compacted.
+
+| Option | |
+|---|---|
+| Take corrections into a copy | Its rows would have to be found by a key that it may lack. Not built. |
+| Wait for a lull before building | Its pending segments would still hold up compaction. Not built. |
+| **Drop it once it has been emptied three times unread** | It then waits as one that outgrew the budget does. The rule counts, and so does not depend on the machine's speed. |
+
+With 50 million events, 100 analysts and two corrections a second, on eight shared cores, a question cost 0.67 and 0.55 core-seconds in two runs of 50 s. The earlier build took 1.60 in the one run between them.
+The new build also had [codes by row that outlive a change](codes-by-row.md), and the two gains were not timed apart. A trial of such a projection still takes the idle cores for about 4 s. An admin's projection is built again however often it is emptied.
+
 ## A build is not a cancelled query's work
 
 `cancels` failed once at `b81041c`, with a third of a core in use 2 s after a cancel. The log had a projection created in the millisecond before that second began, as the contract requires after five askings.

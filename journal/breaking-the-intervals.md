@@ -2,7 +2,7 @@
 
 The intervals covered on the Larkspur data. To learn whether they cover on other data, someone who had not
 written them made some fifty cases to mislead a sample (`tests/cluster/coverage`), and ran each on a cluster
-against DuckDB. [The table](../docs/coverage.md) has the results after the fixes. The figures "before" are of
+against DuckDB. [The table](checks/coverage-at-437cddb.md) has the results after the fixes. The figures "before" are of
 dcbd884, from 100 to 150 runs of 16 rounds, and those "after" from 100 to 200 runs as each fix was made.
 
 ## What was dishonest

@@ -1,7 +1,7 @@
 # Misleading the rule
 
 [The rule](one-rule-for-intervals.md) had covered every old case. Someone who had not written it then read the code, tried about 100 queries
-against `f8a9913`, and found twelve that it got wrong. Each is now [a case](../docs/coverage.md). Coverage is that of the first update, in 200 runs.
+against `f8a9913`, and found twelve that it got wrong. Each is now [a case](checks/coverage-at-437cddb.md). Coverage is that of the first update, in 200 runs.
 
 | Case | Covered | Cause | Mend |
 |---|---|---|---|

@@ -6,6 +6,9 @@ Three redesigns all need something of the stored data: a faster scan, joins that
 corrections that cost what they touch. Each new format costs a migration that must be kept for ever. So this entry
 settles the format once, before that work divides. Only its first part is measured. The rest is a design, none of which was built when this was written.
 
+What was built differs in two ways. [Column ids](column-maps.md) are in the schema, and each segment's map is in its statistics.
+[Side files](side-files.md) are a worker's own cache, and the catalog does not list them. [Masks](masks.md) are as designed.
+
 ## The pages stay as they are
 
 A page has 256 values, a header and a checksum, and the checksum led the profile of a scan. The plan was to move to

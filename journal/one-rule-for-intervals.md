@@ -107,3 +107,17 @@ numbers, since a column has one span whatever the query's filters.
 Loading took as long as before. **Some queries lost**, where a table with small keys is now cut into single rows, which means that every round touches every page.
 By join key, `revenue_by_month` takes 0.41 to be usable where it took 0.17, and 1.3 to be exact where it took 0.25. `price_against_market` takes twice as much to be exact.
 A query on the fault suite's meter readings that joins nothing went from 0.23 to 0.60. Keys are kept whole from a size of table on, which no run has tuned: choosing by cost is left to do.
+
+## What the rule replaced
+
+The symbols are those of [the estimator](../docs/estimator.md).
+
+| Allowance | Now |
+|---|---|
+| Two more keys as large and as far out as the table's worst; six for pooled hot keys; more for hubs | `κ B²`, with the bound of a class |
+| The same for divisors, products, partners' values, differences, and a key's sway | Part of `r`, or of a unit's size |
+| A fixed list of extreme rows, read first | The classes, of which take-all is the last |
+| Factors for skew, for lumpy counts, for the last few unread keys, and for a variance of zero | `κ B²` |
+| No interval under 30 keys, 8 degrees of freedom, or 5 expected carriers of the kurtosis | Gone. The interval is stated, and is wide. |
+| A factor for a noisy variance; tests for lopsided and concentrated margins | `t`, on Satterthwaite's degrees of freedom |
+| 1.05 for stopping; the higher confidence of picked groups | Kept |

@@ -46,10 +46,31 @@ The aim was less than DuckDB's CPU, and that is not met. On fresh nodes, the mos
   That limit is a guess.
 - I expected the buffer to beat DataFusion's own set of integers. It hardly does: 0.86 for 0.93 by lane, and 0.34 for 0.32 by office, in one run each.
 
+## A set for each group
+
+Customers by channel is on a dashboard. It has 800,000 pairs, which is under the limit for estimates, and so took 28 core-seconds on
+99 million rows, twelve times DuckDB's. Eleven of them were the coordinator's, for intervals that never came near 1%.
+
+So the distinct values of an integer with a range of under 2²⁴ are a measure of the recipe, as a maximum is. A group lists its values
+until a bitmap of the range would be no longer, and then becomes that. Its interval runs from what has been seen to the size of the range.
+It reads partners' columns as any recipe does, and keeps an online query's priority.
+
+| Core-seconds on 99 million rows, in single runs on a crowded host | Before | After | DuckDB, in turn with the last |
+|---|---|---|---|
+| Customers by channel, beside a sum | 28.3 | 1.68 | 5.42 (2.28 at a lighter load) |
+| Customers by month, for a year | 4.97 | 0.51 | 1.50 |
+| Customers by lane | 9.22 | 6.37; 4.70 once each word is asked for ahead and no branch tells the forms apart | 6.68 (4.65 at a lighter load) |
+
+- The interval is cruder than a nested query's, whose upper end comes from the values that were met once. So that stays for under 30,000
+  pairs or a million rows, where it is cheap. A projection by the counted column still wins, since it has true estimates.
+- The sets meet at the coordinator. A plan whose sets might take over 512 MB is left to the exact-only path, and so is a query that outgrows memory.
+- Texts have no such range. Their table has a tag and a place in each slot, and is asked for ahead. Shipments by customer then took
+  0.80 and 0.98 of what they had, with the loop's other changes, so that gain is unproved.
+
 ## What is left
 
-- Customers by lane: a fifth is the kernel's, a sixth is finding each row's group, and a tenth is growing 20,000 buffers in each of
-  16 streams. Removing repeats is a tenth. Shuffling the rows before any grouping would spare most of the buffers.
-- Shipments by customer: a quarter is decoding and validating texts in the scan, a fifth is removing repeats, and a tenth is copying.
+- Three quartiles by lane take 0.8 of DuckDB's CPU, but one median takes two to three times it. Of a median by lane, a seventh is DataFusion's finding of groups, and
+  nearly half is appending to and growing each group's list. Integers of a short range could be counted in the first pass, as sets are.
 - A percentile of values that seldom repeat keeps 8 bytes a row, and one group's must fit on a node. To bound that, the second pass
-  could keep only the values inside the last interval, and count the rest.
+  could keep only the values inside the last interval, and count the rest. Its selection can be cancelled after each million values.
+- A distinct count of texts by a few groups takes 2.7 times DuckDB's CPU. With too many pairs it has no estimates, and runs at the exact-only path's low priority.

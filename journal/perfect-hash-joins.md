@@ -51,7 +51,7 @@ fifteen attempts were made on the exact-only path by queries that had been refus
 
 ## Which shapes stay
 
-Each was asked to justify itself, by [the same query forced into each](../docs/joins.md#the-shapes-of-an-unaligned-join).
+Each was asked to justify itself, by [the same query forced into each](checks/what-joins-moved.md#the-shapes-of-an-unaligned-join).
 
 - **The shuffle stays**, for sides with many rows for a key. `price_against_market` is usable in 3.0 core-seconds with it, and 4.8 by a partitioned
   lookup, whose folded side must be read whole by every query. For a unique key it loses by up to 20 times where the index can be kept, and wins by up to two where a filter prevents that. The planner takes it there only if the side is too large to index.

@@ -40,7 +40,7 @@ A run to exact read 1,162 MiB in 10,379 requests, and the headline after it stil
 - **The heap is the cache's rival.** With 280 MiB for 125 million events, it took two thirds, and queries were refused. Decoded copies of outliers took 12 bytes each and now take about 4.
   A design was remembered for each list of segments, and so for each date; it is now remembered for each segment.
 - **Large rows lie all over a segment.** In a shuffled join one row in 64 may have a heavy partner, so 13% of the rows took 350 MiB in 7,000 requests. They are now drawn in the zone that they lie in.
-- **The whole mix overloaded every rehearsal on one host**, where one or two workers did the first rounds of sixteen. [The run on separate machines](../docs/disks.md#out-of-memory-on-separate-machines) is the measure.
+- **The whole mix overloaded every rehearsal on one host**, where one or two workers did the first rounds of sixteen. [The run on separate machines](checks/beyond-memory.md) is the measure.
 
 ## Wide rows, and warm queries
 

@@ -70,7 +70,7 @@ mix's was 7.6 s, all of it `price_against_market`, and the runs to exact piled u
 On 512 cores, with faults, the backlog stayed under 45 and the median was 0.7 s. I began that run a minute after the load, and the
 compaction of the tariffs fell inside it, in three steps. New segments make every worker fill its directories again, and the stall at that moment made the p99 8.8 s.
 It was not run again. **An index should outlive a compaction, which changes no row**, and should take an appended load without starting afresh.
-[That came next](editions.md). [The report](../docs/separate-machines.md) as it was at `3774a30` has these runs, and the one at `8e22be8` has the earlier ones.
+[That came next](editions.md). [The report](checks/runs-on-separate-machines.md) as it was at `3774a30` has these runs, and the one at `8e22be8` has the earlier ones.
 
 At `721aa98` the same run began, as before, just after the load, and failed in a new way: compaction filled the disks.
 It had 165,000 segments of events to merge. We do not know why the earlier run was spared. It was not the loads' new budget of memory, which changes nothing on machines of that size.

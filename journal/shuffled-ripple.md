@@ -23,7 +23,7 @@ All figures are from `tests/bench_joins.py`'s data: 40 million events and six wo
 
 ## Lookup or shuffle
 
-Measured again on the second design, with sought lookups. [docs/joins.md](../docs/joins.md) has a later run in full. CPU
+Measured again on the second design, with sought lookups. [what joins moved](checks/what-joins-moved.md) has a later run in full. CPU
 seconds to reach 1%, and to exact:
 
 | Right rows after the filter | Cached | Gathered | Sought | Shuffled |

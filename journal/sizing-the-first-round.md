@@ -34,7 +34,7 @@ Two more were dropped on paper.
 - **A pilot on a few partitions**, never published. Its largest groups are the wrong ones whenever groups follow the shard key.
 - **Remembering what the last such query needed.** A seed would no longer fix a query's updates.
 
-The three *paced* cases of [the coverage table](../docs/coverage.md) leave the rounds to the engine. In 400 runs each they covered 95.5% to 98.4%, with a slack of 1.0 to 1.2.
+The three *paced* cases of [the coverage table](checks/coverage-at-437cddb.md) leave the rounds to the engine. In 400 runs each they covered 95.5% to 98.4%, with a slack of 1.0 to 1.2.
 
 ## What is left
 

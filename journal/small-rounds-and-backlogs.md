@@ -11,7 +11,7 @@ The coordinators' debug logs gave each round's tasks and processor time.
 
 | What we found | What changed |
 |---|---|
-| A token held only the pairs that *all* groups had read. What a focus had read beyond was found again a pair at a time, unseen: up to a hundred rounds of silence. | The token holds the whole [route](../crates/cluster/src/query/route.rs), and a replay follows it in rounds of full size. |
+| A token held only the pairs that *all* groups had read. What a focus had read beyond was found again a pair at a time, unseen: up to a hundred rounds of silence. | The token holds the whole [route](../crates/query/src/coordinator/route.rs), and a replay follows it in rounds of full size. |
 | Such a query is some 230 rounds of 20 ms of work, and each waited in the workers' queues: from 30 ms to 3 s. | Up to 48 small rounds are named at once. A stage reads one more of them for each 25 ms that the last stage waited, and replies for each apart. |
 | What was left of a starved query's turn was spent at the back of the queue, so each round waited out the whole backlog. So did an analyst who had been moved to another coordinator. | The token says when the query was asked, and it keeps that place. |
 | From 4 to 8 s after a restart, runs to exact took 22 to 29% of the work, mostly in turns. Each of three coordinators gives a tenth. | A query gets no turn until it is 10 s old. |

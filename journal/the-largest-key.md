@@ -5,7 +5,7 @@
 [One case was left](closing-the-blind-spots.md#what-was-left): a key with 1 row in each of 30 loads that ran at once covered 88%.
 Two more were suspected and had no table. Both were real, and each mend showed the next case out, until one rule took them all in.
 
-Each figure is the worst moment of the worst column, in 150 runs. "After" is [the table](../docs/coverage.md). The third
+Each figure is the worst moment of the worst column, in 150 runs. "After" is [the table](checks/coverage-at-437cddb.md). The third
 case's outliers were further out before, at 3 and not 2.2.
 
 | Case | Before | With | After |

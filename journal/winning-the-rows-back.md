@@ -32,7 +32,7 @@ That is all that they had lost. **Larkspur gains nothing**: its keys' rows reall
 
 ### What an attack on it found
 
-The bound was given to somebody else to break, and **it had three holes**. The search also turned up four that were older. Each is now a case of [the table](../docs/coverage.md). Figures are of the first interval, in 100 runs or more.
+The bound was given to somebody else to break, and **it had three holes**. The search also turned up four that were older. Each is now a case of [the table](checks/coverage-at-437cddb.md). Figures are of the first interval, in 100 runs or more.
 
 | Case | Before the new bound | With it | Mended |
 |---|---|---|---|

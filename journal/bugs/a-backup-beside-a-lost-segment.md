@@ -6,7 +6,7 @@
 
 **Cause.** The first failed download ended it.
 
-**Fix.** It saves the other tables, lists the rest as `left_out`, and fails with their names. `restore` warns of them. Such a backup never replaces one that lacks less, or that has a table which it has not: a model tester showed that a rename got past a comparison of the lacking names (SG02). A part of a table is not saved, since it would be restored as if it were whole.
+**Fix.** It saves the other tables, lists the rest as `left_out`, and fails with their names. `restore` warns of them. Such a backup never replaces one that lacks less, and [tables are compared by their ids](a-partial-backup-went-by-names.md) (SG02, LG04). A part of a table is not saved, since it would be restored as if it were whole.
 
 **Test.** `*_lost_segment_*` in tests/defects/test_operators_tools.py.
 

@@ -15,6 +15,9 @@ that waited out the cut, and would then have read its old snapshot.
 **What is left.** One that reaches only workers that are cut off with it sees just what it would if the others were down and nobody had replaced it. With a copy of everything in reach, the third
 promise then requires an answer. Listings are still given with no worker, since an operator needs them in an outage.
 
+No rule can mend that. Take a coordinator C with its embedded catalog, and a worker A that has a copy of everything. In one run B and D die. In the other they are cut off from C and A, a replacement
+catches up from them, and they witness a load. C and A receive the same messages in both, so C answers in both or in neither. A lease from a quorum of witnesses would choose neither: no query with two of three hosts down.
+
 **Tests.** tests/defects/test_replaced_coordinator.py.
 
 **Cost.** With one coordinator too, each query sends three small requests beside its read of the catalog, and waits up to 0.2 s for two replies. With every worker down, a count waits.
@@ -26,7 +29,10 @@ promise then requires an answer. Listings are still given with no worker, since 
 **Cause.** The fix above went by the name.
 
 **Fix** (`witness/succession`). One that learns of a new coordinator only from a mirror refuses with `coordinator_replaced`. One that starts asks the others which folder their embedded catalog is, and ends if one serves from another.
-If the replacement is out of reach just then, they still fork.
+A replacement that was paused just then asks the same once it has caught up from a mirror, before it writes, and gives way.
+
+**What is left.** Two that both reach the workers, and not each other, still fork. Each sees what it would if they shared a catalog that had been rolled back, since the log does not say from which folder an entry came.
+The mirrors take only one of the two histories, so the other coordinator refuses.
 
 **Test.** `test_RF05_*`.
 

@@ -21,7 +21,22 @@ Without `max_step`, all took 0.2 to 0.6. Option 1 looked like the answer until i
 
 An interval also depends on the heaviest key so far. That is a maximum over rounds, so a round needs only the keys whose weight has grown. On five queries with one seed, all 32 estimates and their bounds were the same as the release's.
 
-**What is left.** The scan still grows with the square of the rounds, and each round visits every partition. Small steps cost 8 times the whole query at 4%, and about 20 times at 1%.
+**A second cause.** The checker failed again, on a starved host. Its records showed rounds of a few milliseconds' work that took about a second each, since sending and meeting each waited in the queues.
+After a loss, every earlier round's blocks were also made again in a stage of their own.
+
+Now a stage sends and meets as many rounds as all before it, up to 48, and keeps their totals apart. Lost blocks are made in the stages in which they were first sent.
+The load does not decide the stages, as it does for other queries, because the right side is aimed only between them.
+
+| Two tables of 300,000 rows, 2 workers, three runs | Before, fully optimized | After, at `opt-level` 1 |
+|---|---|---|
+| At once, core-seconds | 0.19, 0.23, 0.21 | 0.15, 0.16, 0.17 |
+| Steps of 4% | 1.3, 1.7, 1.4 | 1.2, 1.1, 0.9 |
+| Steps of 1% | 5.0, 5.2, 4.3 | 2.4, 2.3, 2.7 |
+| Steps of 1%, seconds | 6.2, 6.8, 4.9 | 1.2, 1.6, 1.7 |
+
+Those were half an hour apart, on a busy host. Run alternately on 40 starved workers, an inner and a left join in steps of 10% took 29 and 12 s before, and 15 and 4 s after.
+
+**What is left.** The scan still grows with the square of the rounds, and each round has blocks of its own. Small steps cost 6 or 7 times the whole query at 4%, and 15 times at 1%.
 So `test_a_shuffled_join_in_small_steps_*` in `tests/defects/test_remnants.py`, which allows 5 times at 4%, is still expected to fail.
 
 **Test.** `tests/defects/test_small_steps.py` checks the answers.

@@ -42,7 +42,7 @@ A restore confirmed a jump whose earlier rows were away (LC01), since a backup h
 The median was a bad guess (PE01, PE02, PE12): a young table's one gap to 1970 became its pace, and two adjacent days a month had none. A gap is now usual if it recurs, judged anew at each step, and none of over a year is.
 Undoing the load of a confirmed day takes back the confirmation (PE03).
 
-**What model testers of rights and of the operator's tools found after that.** The tests are in tests/defects/test_paces.py.
+**What model testers of rights and of the operator's tools found after that.** The tests are in tests/defects/test_gaps.py.
 
 | | Cause | Fix |
 |---|---|---|
@@ -61,7 +61,15 @@ A model tester of these fixes found that three late rows still made a table of t
 **After these fixes** 496 random histories of loads, undos and expiries lost and doubled no row. They include the 13 that had lost rows before.
 In five others, undoing a much older first load left the real days held as a jump. `ballpark status` shows that, and no row is lost.
 
-**PG10 and PG11 are open for lack of time.** No fix was built. By the code, `Coordinator::confirmation` keeps a day that no row precedes (PG10).
-It cannot just ignore such a day: a restore brings back a table's pace by confirming its earlier days, whose rows may have expired.
-A restore could give all its days in one statement. Only the last would then need a row.
-`over_confirmed_jumps` wants a row of the very day that was confirmed (PG11). It could take the last day of that jump that had rows when it was confirmed, and still has.
+That hold is meant: the same steps are those of an admin who undoes the real rows to load them again, beside a stray. Counting from the stray would expire them as they came back (RD07).
+
+**Two more finds of a model tester of those fixes.** The tests are `test_PG10_*` and `test_PG11_*` in tests/defects/test_gaps.py.
+
+| | Cause | Fix |
+|---|---|---|
+| PG10: a day that was confirmed on an empty table let a later stray near it expire every real row | A day that no row preceded was kept, since a restore confirmed its backup's days one by one, and their rows may have expired | Such a day can only put the reckoning back. A restore gives all its days in one statement, `counted_days`, which confirms no rows. |
+| PG11: undoing the last day of a confirmed jump brought all the expired rows back | The confirmation stood only with a row of its very day | It moves to the last day that is left of the run that it ended. Any day that is left would not do: that may be an earlier stray (PE03). |
+
+Such an undo reads the time column twice more. A restore takes one statement where it took up to 33. An earlier release's `restore` command no longer brings back the days that have no rows.
+
+**The guesses were then removed**, and `counted_days` with them: [a retention is held at every long gap](../holding-a-retention-at-every-gap.md).

@@ -20,4 +20,7 @@ A tester who did not write it took such sums and other spans apart through subqu
 
 `MIN` and `MAX` of intervals are now the first by length, which keeps its own parts (`the_extremes_of_intervals_*` in `tests/defects/sql/types.sql`).
 
-**What is left.** In a query that takes such a sum apart, one is still refused as a key, or under `GREATEST`.
+Intervals are now keys of a `GROUP BY`, a `DISTINCT` and a `UNION` (W72). They are grouped by length, and each group shows one of its own values (`W72_*` in the same file). Such a query has no estimates.
+
+**What is left.** `GREATEST` and `LEAST` still refuse an interval with months or over 24 hours. Picking by length was built, and taken out: there DuckDB goes part by part, and has a month above 90 days, against its own `>` and against PostgreSQL.
+Either answer would be wrong for somebody.

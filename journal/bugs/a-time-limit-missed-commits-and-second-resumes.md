@@ -12,4 +12,7 @@ RA09's rest. Found by model testers of the promises and of transactions.
 
 **Cost.** A commit has the whole limit to itself, so a change and its Sync may take twice that.
 
-**What is left.** During a replay the token must stay the same: the manual tells programs to keep showing their rows for that long.
+**The time of a replay.** During one the token must stay the same: the manual tells programs to keep showing their rows for that long. So each coordinator remembers how long it has replayed
+each of its last 4,096 tokens, and adds that at the next resume (`test_RA09_*` in `test_overtaken.py`). A query that is resumed over and over therefore does end.
+
+**What is left.** Another coordinator does not know of that time, so the replays of one token can take the limit once at each coordinator. Telling it would need a field that every client sends back, or trust in wall clocks.

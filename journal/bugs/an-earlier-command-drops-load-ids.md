@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** That command leaves out the fields of a backup that it does not know, and [the ids](../../crates/cluster/src/upkeep/backup.rs) are among them.
+**Cause.** That command leaves out the fields of a backup that it does not know, and [the ids](../../crates/write/src/backup.rs) are among them.
 
 **Fix.** Both ways to a restore without ids are refused. The cluster knows the old `restore` by the id of its load. And `restore` refuses a backup that has no ids, unless it is
 given `--without-load-ids`. A warning was tried first, and a script does not read one.

@@ -12,3 +12,6 @@
 
 **Later.** An undo records for how many other loads it keeps a file, by naming it so many more times, which needs no other format. So the second of two loads can be undone when the first has left the history (FA45).
 With a third load from before the history it is still refused, since that one's version of the file is gone. Two pipes are one file only if their bytes are equal (FC09, in test_later_loads.py).
+
+That refusal is rare. The history is kept from the second load for as long as the third can be undone (`needed_to_undo`), so in a run with 40 s of history the undo went through, and `sync` was right.
+It takes over 10,000 changes between the second load and the start of the usual history. To assume the second load's version of the file was weighed: `sync` would then say "in step" of a file that had changed since the first.

@@ -18,5 +18,7 @@
 
 - FE08: a brand `Total` that is not the cheapest of its first group is refused again. It has the shape of a distinct count, and loading those is worse.
 - FE07: `2.5, 2.10, 2.25, 3.2` are as likely versions as rates. Undoing the refusal would silently merge the versions 2.1 and 2.10, which is worse.
+- LC02: `Our staff`, an empty line, `Ada` and `Bo` have the shape of a title above the header `Name` and one row. Without the refusal, such a header would load as a row.
+- PG03: a row `paid` that equals the bills above it, with no date, has the shape of a subtotal in a word that is not known. Without the refusal, such a report would count twice.
 
 FE06 has [a fix of its own](one-load-forgot-another.md).

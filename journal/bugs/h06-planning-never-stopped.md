@@ -23,3 +23,7 @@ still being planned: see `bug-planning-without-end.md`.
 within a second, or silence, but failed on an exact answer at 1.018 s, which breaks no promise. The new one ignores only the harness's assertion of that deadline.
 The connection is still closed, and the statements, the waits and the limit of 0.3 cores are the same. It is as strict: all three cases fail on `255d56e`,
 at 2 cores, and pass on `b4997f4`. The list is now planned in about a second, so that case no longer shows that planning is interrupted, in either form of the test.
+
+**Why the test's first form still fails now and then.** It was run 24 times on `156ce9e9`, three at once on a busy host, with the list. It failed 3 times, each at that same assertion of the harness:
+the exact answer came at 1,045 to 1,085 ms. None failed on the coordinator's cores. Planning the list takes 0.9 to 1.15 s of processor time, so the answer lands on either side of the deadline.
+A client that left after 0.1, 0.3, 0.6, 0.9 or 1 s cost at most 0.26 s more, and the coordinator was idle 3 s later. So the engine was not changed.

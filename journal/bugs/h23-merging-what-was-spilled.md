@@ -14,3 +14,6 @@ that an operator was sure of. A sort under a LIMIT keeps all of its first rows i
 **Cost.** An attempt may hold up to 96 MiB more for each aggregate. The node's own limit still holds.
 
 **Who tried to break it.** A second engineer, who did not write it, tried the OFFSET on smaller workers, and [it still failed](a-large-offset-on-workers.md).
+
+**Later.** It and H29 failed in a run of all the known defects, 15 at a time. As those cases were first written, every cluster of their file is held to the same two cores, whichever runner starts it, and both judge time.
+At the same engine, both passed on two cores that no other case had. This query took 21 to 37 s of its 80, and also ended exact on nodes of 900 and 700 MiB. So crowding is the likely cause, and not a proven one.

@@ -15,3 +15,6 @@ So is a query over HTTP if most members say that they have no leader. The others
 
 **Who tried to break it.** A tester who did not write it paused two or all of three members. A query over PostgreSQL or HTTP, and an export, were each refused after 1.2 s.
 `SHOW TABLES` took 2.2 s, on a cluster that had views of the history; why was not established. Flight, and members with no leader that still answer, were not tried.
+
+**Why it does not wait for longer (W62).** Without a quorum, a query must be refused within 1.5 s. At 1.2 s, members that will elect a leader in a moment say just what those do that are cut off from each other for good: that they have none.
+So any wait for the first breaks the promise for the second, which `test_H25_members_that_answer_and_have_no_leader_*` checks. Nor can a line that says `waiting` be sent, since a stream's first line names its snapshot.

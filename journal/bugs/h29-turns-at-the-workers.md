@@ -14,3 +14,5 @@ no two can wait for each other.
 **Cost.** An attempt may hold a place on one worker while it waits for another.
 
 **Who tried to break it.** A second engineer, who did not write it, ran 36 window queries of six users through two coordinators, with a kill, a pause and disconnects, and all that stayed were right. 18 users with a long query each still hold up the next, which has a marked test.
+
+**Later.** It failed once more [where many clusters shared two cores](h23-merging-what-was-spilled.md).

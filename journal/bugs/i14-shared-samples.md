@@ -14,7 +14,7 @@ share nothing either, and pairs within a zone misjudge the variance on fixed dat
 relied on a scan's taking a zone at a time for an update in mid-course. It now asks for `max_step`, and checks the same things.
 
 **Cost.** Where data does not fit in memory, each query reads its own sample from the disks, in smaller requests, and runs to exact no longer share a scan.
-This was not measured again. [The target there was missed](../../docs/disks.md) with the sharing too. Where data fits, nothing changes.
+This was not measured again. [The target there was missed](../checks/beyond-memory.md) with the sharing too. Where data fits, nothing changes.
 
 **Who tried to break it.** A second engineer, who did not write it, asked a plain and a nested query 100 times each with no seed, three
 at a time, with reads shared. All samples differed, 96% of intervals held, and no group missed over 12 times.

@@ -12,4 +12,13 @@
 
 **Cost.** A large subquery is read twice. So one whose rows could then differ, as under a `LIMIT` or a window, is left as it was.
 
-**What is left.** The test passed on four cores, and fails with `out_of_memory` on sixteen, 9 times of 9. That was found too late to mend, so it is expected to fail.
+## On many cores
+
+**How it showed.** The test passed on four cores, and failed with `out_of_memory` on sixteen, 9 times of 9.
+
+**Cause.** Huge pages. Each thread has the allocator's blocks of every size, and a huge page is held whole once a byte of it is used. With eight threads, a worker of 512 MiB held 197 to 221 MiB in a query for which
+it otherwise holds 66 to 78, and an attempt is ended near 256.
+
+**Fix.** A node with under 256 MiB for each core does without huge pages (`choose_page_size` in `memory`). The query then ended exact 8 times of 8, with sixteen threads a worker.
+
+**Cost.** On such a node, [3% to 13% more processor time](../idle-memory.md).

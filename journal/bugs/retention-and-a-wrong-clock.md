@@ -41,4 +41,4 @@ A second engineer, who did not write it, restarted every node two hours ahead, 4
 101 rows stayed. A jump that lasts a day was not tried.
 
 **RF01**, found by a model tester of the core. One machine's wrong clock was believed while the other two were silent, since the median was of those that answered. A silent host now counts as behind.
-So no retention runs while half of the hosts are down and not retired. `test_RF01_*` in tests/defects/test_paces.py shows it.
+So no retention runs while half of the hosts are down and not retired. `test_RF01_*` in tests/defects/test_gaps.py shows it.

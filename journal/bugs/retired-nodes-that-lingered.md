@@ -16,3 +16,7 @@ A coordinator that was retired while paused served on, unlisted. `cluster add` l
 **After a kill, and in older clusters (OA11, OA12).** `cluster up` has each worker ask to join only if the catalog still lists it, and notes those that are refused. They exit with status 3. A cluster.json with no `worker_flags`
 gives a new worker the flags that all the others have, each with its value (a model tester found one cut from it, SG04). Three small things were mended with these: the addresses of a cluster with a certificate begin with `https://`, `--trust-disk` has a variable,
 and an error that cannot be written is no panic. The tests are in tests/defects/test_operators_tools.py.
+
+**A joining that was lost (SG07).** A model tester of that fix added a worker while the others were down, and then lost the catalog. No mirror had the joining, so `cluster up` took the worker for retired.
+A worker now notes the version that admitted it, in the file `admission`. It is retired only if the log has that very version: a retirement is witnessed, and so is all before it.
+That takes one more synced file at a worker's start, and node protocol 16. The test is `test_SG07_*` in tests/defects/test_cold_starts.py.

@@ -22,7 +22,7 @@ A model tester of these fixes had an old refresh token give a lost group back (P
 A renewal now only takes groups away, and a token whose narrowing would lift a limit is refused.
 
 **What is left.** A provider answers `invalid_grant` alike for a disabled user and for one who has logged out of it or whose refresh token has expired. Taking that for a loss would end
-good tokens and stop good views every night. A revocation that is made while its coordinator is down is not shared if that comes back with an empty disk.
+good tokens and stop good views every night. ([Later](../shutting-a-person-out.md) the sessions were ended all the same.) A revocation that is made while its coordinator is down is not shared if that comes back with an empty disk.
 
 **Test.** tests/defects/test_shared_revocations.py and tests/clients/test_strict_provider.py.
 

@@ -12,7 +12,7 @@
 
 **Cost.** Files with such an index need `--merge-schema` or `--skip` for a table that lacks it. One more listing for a source that is a partition.
 
-After that: `INSERT` and `UPDATE` follow the same rule, and change no whole number in a `DOUBLE`, as 9007199254740993 was (`test_N16_insert_*`, `test_W08_*`). A value of 16 or more that a `FLOAT` does not hold exactly is printed to judge it.
+After that: `INSERT` and `UPDATE` follow the same rule, and change no whole number in a `DOUBLE`, as 9007199254740993 was (`test_N16_insert_*`, `test_W08_*`). The rule of six places was then [taken back](a-float-refused-a-longitude.md).
 
-**What is left.** A number with over six places is rounded into a `FLOAT`. That is what the type means in PostgreSQL and DuckDB, and refusing `1.0 / 3` would refuse ordinary statements. An earlier release's bare `NUMERIC` is stored just as a declared `DECIMAL(18, 3)` is.
+**What is left.** A fraction is rounded into a `FLOAT`. That is what the type means in PostgreSQL and DuckDB, and refusing `1.0 / 3` would refuse ordinary statements. An earlier release's bare `NUMERIC` is stored just as a declared `DECIMAL(18, 3)` is.
 A file with no marks that lies outside its table's folder, or of whose folder the user may see nothing, [gives the same answers as a plain one](../telling-a-tables-files.md) to every request.

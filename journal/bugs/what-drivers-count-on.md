@@ -30,3 +30,5 @@ Nor for ADBC's Flight driver without `autocommit=True`. It warns that it cannot 
 In UTC it gets a stored instant as a naive time, and so is asked for one. Asked for a `timestamptz`, it would take that same naive time for its machine's, with no word.
 
 **Cost.** Describing a statement with untyped parameters plans it once more, and so does `CREATE VIEW`.
+
+**EC06, weighed again.** Both failures are loud, and a cast mends them. Each way round them gives a wrong answer with no word, or changes the columns that working programs get: naive times would become aware, or the product of two integers a decimal. So they stay.

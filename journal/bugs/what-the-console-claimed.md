@@ -8,7 +8,7 @@ KA01 to KA17, W06. Found by a model tester of the console.
 
 **Fix.** A chart's keys are the leading columns that tell rows apart, and lines are drawn only if they do. Each update carries the groups that were asked about, and a focus's error is worked out from its rows. A value at one end of its bounds is written as both bounds. Deleting asks first, a team goes only with its query's name, and the catalog refuses a new name that another tab has just taken. The editor's text is kept for the tab.
 
-Still open: a saved query lacks its number of largest groups (part of KA10), which needs a field in the catalog.
+A saved query's number of largest groups (the rest of KA10) came [later](what-a-chart-left-out.md).
 
 **Test.** `tests/clients/test_console_claims.py`. Two older tests confirm the new question before a deletion.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The main job at its own size, 40 billion events on 400 machines, costs 14 core-hours a minute. So it was rehearsed with 4 billion on 40, and was to be run once that was dull.
-It never was, and **the large run was not made**. [The report](../../docs/separate-machines.md) has every run. They cost 411 core-hours, three quarters of it on 1,000 workers.
+It never was, and **the large run was not made**. [The report](runs-on-separate-machines.md) has every run. They cost 411 core-hours, three quarters of it on 1,000 workers.
 
 A tenth of the machines with all the analysts is harder than the whole in one way: a usable answer reads about as many rows whatever the size, and has a tenth of the cores.
 But runs to exact, the outliers that a round lists and a partition's design all grow with the data, and they were more than half of the work.

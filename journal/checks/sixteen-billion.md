@@ -1,6 +1,6 @@
 # Two billion and sixteen billion events, by join key
 
-These runs came before projections. [The later ones](../../docs/separate-machines.md) are loaded by each table's own key.
+These runs came before projections. [The later ones](runs-on-separate-machines.md) are loaded by each table's own key.
 
 200 analysts, for whom the p99 to a usable answer must be under 5 s. Each row is one run of 480 s, and none was repeated. Times are seconds.
 
@@ -11,7 +11,7 @@ These runs came before projections. [The later ones](../../docs/separate-machine
 | 2 billion | 16, 64 | yes | `1e9fc0c` | 3,133 | 0 | 0.92 | 3.10 | 3.05 | 4.7 | at most 19 | met |
 | 16 billion | 1,024, 512 | yes | `f6af7db` | 2,024 in 450 s | 290 | | **infinite** | not kept | | 92, and growing | **missed** |
 
-The earlier row ran on other machines, whose speed differs by a factor of two from one day to the next. So these runs do not compare commits; [performance](../../docs/performance.md) does that.
+The earlier row ran on other machines, whose speed differs by a factor of two from one day to the next. So these runs do not compare commits; [performance](results-up-to-73ddae8f.md) does that.
 
 ## 2 billion events
 

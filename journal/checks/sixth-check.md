@@ -81,7 +81,7 @@ With 2,000 fresh seeds on the opening rows, its nine cells covered 95.9% to 97.1
 
 Two mends followed, one for each stalled stream. Another checker then repeated the whole check once, with the same scenarios, seeds and schedule.
 The destroyed machine's replacement started at 325 s. The clients' machines had 4 cores; their size at `f6af7db` was not kept.
-[One run failed](../../docs/promises.md#what-failed), and it was not run again. No stream stalled.
+[One run failed](the-runs-up-to-f38ca61.md#what-failed), and it was not run again. No stream stalled.
 
 ### The suite's client crashed
 

@@ -1,6 +1,6 @@
 # The check at f6af7db
 
-The full run before [the latest](../../docs/promises.md#the-last-full-run), as it was reported.
+The full run before [the latest](the-runs-up-to-f38ca61.md#the-last-full-run), as it was reported.
 
 The engine and the suite at `f6af7db`, each scenario once with seed 1: 194 faults, 4,626 loads and 34,911 queries.
 **No load was lost, no answer was wrong, no interval was short, and every judged p99 was under 5 s. But [three runs of 24 failed](#what-failed)**,

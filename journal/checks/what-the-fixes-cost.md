@@ -45,7 +45,7 @@ The mix, on those events by their own key, in two alternating runs on a crowded 
 | To a usable answer | 1.9 and 1.6 | 2.0 and 2.1 |
 | To the exact answer | 0.88 and 0.81 | 1.00 and 1.05 |
 
-[The coverage table](../../docs/coverage.md) is of `437cddb`. Its nested cases were run again with the fixes of `d996e3c`, 100 times each, and none fell short.
+[The coverage table](coverage-at-437cddb.md) is of `437cddb`. Its nested cases were run again with the fixes of `d996e3c`, 100 times each, and none fell short.
 With those fixes, at `3ffe6fc`, 14 queries of TPC-H and 40 of TPC-DS had an interval at those scales, and all 121 equalled DuckDB.
 
 **Formats.** The catalog's is 14. Format 13 is read in place, and the earlier release cannot read 14. The node protocol is 11,

@@ -1,0 +1,11 @@
+# CH06, CH07: two sound requests that failed
+
+**Found by.** A model tester of the clients. One line was left of each report, and each was reproduced from that.
+
+**CH06, which is open.** `SELECT k, * FROM t` is refused, with DataFusion's advice to give one of the two an alias. A second `k` that is written out is renamed `k_` before planning, but which names a `*`
+stands for is known only as DataFusion plans the `FROM`. To rename every column beside a `*` would change the names of answers that work. Its expected failure is in tests/defects/test_open_answers.py.
+
+**CH07.** Ibis's `to_pyarrow` of a decimal's mean raised `ArrowTypeError`. Ibis types that mean as a decimal, and Ballpark, as its contract says, as a double. `ballpark.ibis` now casts each decimal column of the
+answer as it fetches it, so nothing is rounded on the way. Ibis's own backend for PostgreSQL still fails so. The test is `test_CH07_*` in tests/defects/test_result_types.py.
+
+The first form of that fix showed one more refusal, which is open: `SELECT -t.n AS n FROM t ORDER BY t.n` is "ambiguous". DataFusion adds `t.n` to the select list for the sort, beside the alias `n`.

@@ -1,0 +1,109 @@
+# Where the time goes
+
+## The question
+
+The main job is 40 billion events on 400 machines, with 200 analysts, faults, slow machines and writes.
+**How long does each phase take, beside what the hardware allows, and are the machines busy, waiting, or held up by the last of them?**
+
+One host cannot say, since it has neither the cores nor the disk. A tenth of the size, on 40 machines, is the rehearsal, and must have a p99 under 2 s. Each machine has as many rows in both.
+Only once that passes do we ask whether 400 machines load and lay out within the budget, and have a p99 under 5 s.
+
+## The answer
+
+**The rehearsal has not passed, so the analysts have still never run at full size.** The 400-machine rows are of an older build, which loaded its rows and did not finish laying them out.
+
+- On 40 machines the analysts' cluster **is half idle**, and the typical wait is 0.3 s. The p99 is set by episodes, and not by load.
+- One is the first minute after machines turn slow, when their partitions' other holders are cold. The other was a run to exact that held every worker's urgent threads for 40 s.
+- Loading and laying out on 40 machines **are busy**, and have almost no tail. On 400 they mostly waited for the few slowest.
+
+The 40-machine rows are of [the third run](#the-runs). Times are seconds. A phase has the times by which half, 90% and all of the machines had finished. A request has its median, 90th and 99th percentile in the same columns.
+A phase's shares are of all the workers' cores, up to the 90%. They leave out the kernel's threads and the platform's agent, which take 1% to 13%. A request's are of its tasks' time on the workers, for the median query.
+
+| | Machines | Took | Limit | Half | 90% | Last, or 99% | Computing | Sending | Disk | Stolen | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **Generating** | 400, `e13b7271` | 118 | 41 | 45 | 56 | 118 | 73% | 0% | 0% | 2% | 22% | All have the same work. The last two lost 35% and 46% of their time to their hosts. |
+| **Loading**, in all | 400, `e13b7271` | **698** | **42** | | | | | | | | | The four rows below, one after another. |
+| Lanes, tariffs and quotes | 400, `e13b7271` | 108 | 3 | 87 | 93 | 104 | 7% | 7% | 0% | 7% | 74% | Three loads in turn, each with its own tail. The 20,000 lanes took 26 s, in which no machine was busy. We did not find why. |
+| 62% of the events | 400, `e13b7271` | 305 | 24 | 213 | 238 | 300 | 25% | 14% | 0% | 10% | 42% | All wait for the last reader, and then for the last builder. Three builders that lost 44% to 49% to their hosts then worked nearly alone for 40 s. The last to finish were idle, waiting for copies. |
+| The other 38% | 400, `e13b7271` | 230 | 15 | 161 | 184 | 228 | 24% | 11% | 0% | 9% | 48% | The same, with four other slow machines. |
+| Publishing them | 400, `e13b7271` | 55 | 0 | | | | 3% | 1% | 1% | 8% | 82% | The staged copies are verified. That read 1.5 TiB from the disks, at a fifth of the speed at which they write. |
+| **First askings**, to ±25%, 14 at once | 400, `e13b7271` | **119** | **0.01** | 117 | 118 | 119 | 36% | 23% | 0% | 14% | 14% | Each waits in its first round, for workers that deal columns and seek keys. All machines end with the last query. |
+| **Laying out**, left alone for 55 s | 400, `e13b7271` | **1,100**, at that rate | **13** | not reached | | | 7% | 7% | 0% | 10% | 70% | Every segment seeks its keys at every partition. One slow machine was never idle, and was 1,811 of the 1,812 silences that workers logged. |
+| `revenue_by_month` to usable, alone | 400, `e13b7271` | 0.5 | 0.01 | | | | 59% | | | | 41% | One asking, of two rounds. It took 10.6 core-s for 13 million rows. |
+| `one_carriers_market`, the same | 400, `e13b7271` | 2.8 | 0.03 | | | | 31% | | | | 69% | One asking. It moved 1.3 GB. |
+| The headline, the same | 400, `e13b7271` | over 8 | 0.01 | | | | 34% | | | | 66% | One asking, with 4% laid out. Its first round took 3.9 s and 119 core-s, for 0.65 million rows. |
+| **Generating** | 40 | 70 | 41 | 45 | 58 | 70 | 72% | 0% | 0% | 1% | 23% | Slower machines. |
+| **Loading**, four tables at once | 40 | **155** | **42** | 146 | 150 | 152 | 36% | 21% | 0% | 12% | 20% | The last tenth lost 17% to their hosts, and the rest 11%. |
+| **Laying out**, first askings included | 40 | **70** | **11** | 69 | 70 | 70 | 40% | 16% | 0% | 8% | 28% | All end together, since each seeks at all the others. The first askings took 4 to 16 s. |
+| Seven runs to exact, at once | 40 | 10 | 3 | 10 | 10 | 10 | 50% | 5% | 0% | 5% | 36% | All end with the last query. |
+| **200 analysts**, with faults and writes | 40 | 506 | 490 | 501 | 502 | 503 | 32% | 8% | 0% | 6% | 48% | For queries. |
+| **To usable: the mix**, 3,186 queries | 40 | | **0.01** | **0.33** | 1.2 | **33** | 56% | | | | 44% | All of the slowest 1% queued behind one run to exact. |
+| The same, from 60 s to 445 s, with six faults | 40 | | 0.01 | 0.29 | 0.67 | 1.3 | 64% | | | | 36% | 88% of the slowest 1% are `price_against_market`. The first round is 34% of the wait, later ones 45%, and planning 18%. |
+| `margin_per_lane`, in that stretch | 40 | 0.3 | 0.01 | 0.32 | 0.57 | 0.86 | 59% | | | | 41% | Here and below, "took" is of one query on the idle cluster. |
+| `price_against_market`, the same | 40 | 1.1 | 0.03 | 1.0 | 1.6 | 2.6 | 40% | | | | 60% | More work: 4.7 core-s, and 123 MiB moved. |
+| **To exact: the mix**, 353 queries | 40 | | **0.07** | 2.7 | 9.9 | 117 | 55% | | | | 45% | The same episode. Four more were given up at 120 s. |
+
+### How it was counted
+
+Each machine has 2 cores, 8 GiB and 100 million events, in three copies. Three more of 4 cores have the coordinators and the catalog, and were over 75% idle in every phase that we looked at. There are 1,024 partitions, or 128.
+The machines are virtual, and their network runs through tunnels that use their own cores. They differ from run to run: generating the same rows took the median machine 37 s in one, and 44 s in the next.
+
+| Limit | From |
+|---|---|
+| The hardware | With all 40 machines sending at once, the median one received 152 MiB a second (40 to 273), and wrote about 350 (190 to 555). The least round trip is 2 ms. |
+| Generating | The generator's own 82 core-s, on two cores. It is no part of the engine. |
+| Loading | A machine stores 6.75 GB, and each byte of that must reach it over the network. Writing would take 19 s. |
+| Laying out | For each of a machine's 55 million events that are read, a key goes out, and its partner's columns come back and go to two more copies. That is 38 bytes, or 33 with the smaller tables. |
+| The seven runs to exact | Writing the 0.9 GiB of dealt columns that each machine once wrote for them. |
+| A request | Its rows at [2.6 ns](a-cheaper-row.md#what-stands-between-the-loop-and-the-roofline) on all cores, and two round trips for each round to usable. For the joins on other keys, also the bytes that they moved. |
+| The analysts | They ask for 490 s. At 2.6 ns a row, their runs to exact would need 3 cores of 80. |
+
+[`tests/fleet`](../docs/separate-machines.md#where-the-time-went) reads each machine's counters every second. Sending is the network threads, the tunnel and the store of files. Disk is idle time with a read or write outstanding, and stolen is what the host took.
+A machine has loaded or laid out when it has its last new file. In other phases it has finished with 99% of its computing.
+The table's times of requests are by the coordinators' logs, and those of [the runs](#the-runs) by the analysts' clocks. A task's waiting includes its disk and its network.
+
+## The hard cases
+
+1. **One run to exact stopped every query for 40 s.** Its snapshot was 0.2 s older than an `UPDATE` of quotes. By the code, a key that changed after a query's snapshot was never remembered, so a busy quote was sought again for every run of pages.
+   Its stage starved, and so took a turn ahead of all other work. A turn has no time limit, and its tasks slept for 37 to 42 s in the urgent threads of every worker: 3,100 s of waiting for 98 s of computing.
+2. **The first minute after two machines turn slow.** Their partitions move to holders that have no dealt columns, outliers, codes or orders by value for them. The first half-minute's p99 was 7.9 s, and then 4.1 s [after some changes](the-first-minute-of-a-slow-machine.md).
+3. **Healthy workers are taken for slow.** A run chose 85 stand-ins and spares, and the next 184, where a few are needed. Each is a copy of 700 MB, and some were still being fetched 2 s after a cancel.
+4. **`price_against_market` is the p99 of a calm stretch,** since it is a twentieth of the mix. `one_carriers_market` reads 674 million rows to be usable, and that grows with the data.
+5. **An all-to-all goes at the pace of its slowest machine, and among 400 one is always slow.** In 55 s of laying out there, one machine in ten lost over 28% of its time to its host. A load [now repeats its late work](a-load-that-waits-for-nobody.md), which has not been tried on 400.
+6. **A query's cost grows with the workers.** `revenue_by_month` took 10.6 core-s of tasks to become usable on 400, and 0.3 on 40, for about as many rows. That is one asking, on the older build and a cluster that was laying out.
+
+## What stands in the way
+
+| To come within twice the limit | The measurement |
+|---|---|
+| A turn must have a time limit. | One took 40 s. |
+| A partition's second holder must be warm before it is needed. | A p99 of 4.1 s in the first half-minute, and 1.3 s later |
+| A run to exact must cost what a plain scan does. They are half of the workers' work. | The headline takes 25 core-s, or 10 ns a row, against 2.6 |
+| A usable answer needs two rounds and a plan, and each of them costs more than the limit. | 0.29 s, of which planning is 0.05 |
+| A load must cost less CPU. | 5,400 core-s, or 67 s of all cores, against 42 s |
+| These machines lose a fifth of their time or more to the tunnel, the host and the kernel. No change to the engine wins that back. | A saturated cluster's workers got 44 cores of 80. |
+
+**Not run at full size:** the analysts, the faults, the slow machines, the cancel, the writes, and more analysts than 200.
+
+## The runs
+
+All have the faults, two slow machines, a small load and a correction every 5 s, and the same seeds. The judge holds every interval against the cluster's exact answers, and five of those against the generator's.
+
+| 4 billion events on 40 machines | `e13b7271` | `b78bbde8` | `2fd20bee` |
+|---|---|---|---|
+| Minutes, and core-hours | 30, 47 | 23, 35 | 22, 34 |
+| Loading, and laying out | 254 s, 106 s | 229 s, 97 s | 155 s, 70 s |
+| Queries | 2,569 | 3,258 | 3,186 |
+| **p50 and p99 to usable** | 2.7 s, **44 s** | 0.26 s, **3.8 s** | 0.36 s, **33 s** |
+| The p99 of the first two half-minutes | 3.8 s, 5.1 s | 7.9 s, 3.6 s | 4.1 s, 2.7 s |
+| That of the later ones | 5.5 s to over 60 | 0.8 to 1.3 s | 1.1 to 1.9 s, until the stall |
+| The exact backlog, at most | 71 | 25 | 22 |
+| Exact answers: right, wrong, given up | Not judged; 124 given up | 365, 0, 0 | 353, 0, 4 |
+| The least coverage of any query | Not judged | 95.2% | 96.0% |
+| Rows lost or wrong, after the feed and after power cuts of its holders | None; no such cuts | None | None |
+| Workers over 0.1 cores, 2 s after a cancel | 8 | 2 | 5 |
+
+A power cut drops unsynced writes only on a small disk. So those under the analysts were in effect kills, but for the coordinator's. Afterwards the holders of the small writes were moved to that disk, and cut three or four at once during a fast feed.
+
+Forty billion events ran once, on `e13b7271`, for 28 minutes and 385 core-hours. The budget ended it with 4% of the join laid out, of the 54% that is needed. Six minutes went on starting the machines and copying to them.
+We lost four and a half more by pausing our own timer, which hung up the load. Two copies of our script each sent the seven first askings, so there were 14.
