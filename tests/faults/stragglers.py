@@ -54,4 +54,10 @@ def _load_and_weigh(client: Client, batch: Batch) -> dict[str, int]:
 
 
 def _bytes(cluster: Cluster) -> dict[str, int]:
-    return {name: sum(file.st_size for file in cluster.files(name).values()) for name in cluster.names("worker")}
+    """Only segments count. The catalog's mirrors and the log of queries grow on other workers, at times of their own."""
+
+    def of(worker: str) -> int:
+        segments = cluster.disk(worker) / "segments"
+        return sum(file.st_size for path, file in cluster.files(worker).items() if path.is_relative_to(segments))
+
+    return {name: of(name) for name in cluster.names("worker")}
