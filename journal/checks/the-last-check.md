@@ -1,0 +1,75 @@
+# The last check
+
+A model that wrote none of the engine made this check. [The one before](the-check-at-b78bbde8.md) ended before the work that it describes was merged, and that work changes the sampler.
+
+## Runs
+
+RUNS
+
+## What is promised, and what holds it
+
+The rules are those of [the fault suite's judge](../../tests/faults/judge). [The page of promises](../../docs/promises.md) has how each is seen from outside.
+The outside checker of promises judges 91 of the 186 that were listed at `a220714`, and so none of the newer ones.
+
+| Promise | Held by | Not held by anything here |
+|---|---|---|
+| **1.** An acknowledged load is on two hosts, and is copied again | `on_two_hosts`, `acknowledged_only_when_safe`, `copied_again`; the outside checker | That it was *synced*: the suite's disks are memory. `test_synced_files.py` watches the calls, and only separate machines have had their power cut. |
+| Every later query has it, whole and once | `includes_acknowledged_loads`, `whole_and_once`; the outside checker | |
+| **2.** Intervals cover, under faults and on the same stored rows | `intervals_cover`, `never_precisely_wrong`; `coverage --faults`; the coverage table | A shortfall of a few points under one kind of fault |
+| **3.** Exact is exact, and is reached | `exact_is_exact`, `reaches_exact`; the outside checker; TPC-H and TPC-DS | |
+| **4.** Fractions are true and never fall, and nothing narrows on missing data | `fractions_never_decrease`, `fractions_are_true`, `no_narrowing_on_missing_data`, `says_that_it_waits` | That a join's fractions are true |
+| **5.** A cancel stops all work in 2 s | `cancel_stops_the_work`, `cancel_ends_the_stream`, `cancelled_queries_are_gone`; the outside checker | More than seven workers. It has been missed on 40 machines. |
+| The main job: a p99 of 5 s, with honest intervals, slow machines and faults | `usable_in_time` in `rush`; `stragglers` | Its size. `rush` has 24 million rows, and the brief 2 billion. |
+| An overload is shed, and ends | `overload_is_borne` | |
+| Corrections, writers, keys, `MERGE` and transactions are atomic, and count once | The scenarios `corrections`, `writers`, `merges`, `postings`, `transactions` | |
+| A retention takes only old days, and an undo brings them back | `seasons`, `retention`; `test_gaps.py` | |
+| Side files, dealing and orders by value change no answer | `partners`, `by_value`, `dealt`, `sick_side_files` | |
+| Earlier versions read as they were | `versions`; `test_versions.py` | |
+| A load is in two zones | `zones`, `postings_in_zones` | |
+| A backup is one snapshot, and a killed one spoils no other | `backups_are_whole`; `test_backup_versions.py` | A bucket under faults, and any real store |
+| Strangers stay out, and rights hold at the commit | `strangers`; `test_rights_at_commit.py`, `test_schemas.py` | |
+| What earlier releases stored opens | `test_upgrade.py` | |
+
+## Where the promises are weaker
+
+The page was compared with that of `6cc3c335`. **The brief's five read word for word as before, and the judge has lost no rule and no limit.** These say less:
+
+| Promise | At `6cc3c335` | Now |
+|---|---|---|
+| `DROP TABLE` is final, and frees the space | After the history, 15 minutes | It can be taken back, and the space comes after a day. That is on purpose. `rush` still holds it to two minutes, since a cluster with `--history-seconds` keeps versions only that long. |
+| The clients of a coordinator that is cut off are served elsewhere in 3 s | No exception | About 5 s if it still reaches most workers, and not at all while many nodes are late. The rule judges only a cut from all of them. |
+| A projection's disk is given back | No other file may be left, but the catalog's | Nor the log of queries, which was there before too |
+| Deleted rows leave the disks | After the history | Within eight days, or at once by a flag. The changelog has it as a step of the upgrade. |
+| `COUNT(DISTINCT)` is estimated | Up to 1.2 million pairs | Beyond 30,000, loosely or not at all. It is in the changelog too. |
+
+One new exception is to a new promise: the catalog's mirrors may be in one zone while the others lag. Everything else on the page is the same or wider.
+
+## Tests that were changed
+
+Each was read beside its earlier form: that of `6cc3c335`, or of `07c3d5eb` where only that has it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `crowd.py` | The steps that an analyst may ask for are a field. | As strict: the same three, drawn in the same order. Only `large_table` sets others. |
+| `data.py` | `cached` is asked without joined columns, and `joined` is new. | Stricter. The SQL and the plan of `cached` are the same. |
+| `music.py`: `cached`, `cached_again`, `joined` | The same | Stricter |
+| `music.py`: `sought`, `sought_left` | Their plan must say `partitioned`, and not `sought`. | As strict as it can be. The SQL, the options and the answers are the same, and the index lookup no longer exists. They now try the same path as `partitioned`. |
+| `judge/__init__.py`, `run.py` | More rules, scenarios and figures | Stricter. No rule or scenario is gone, and `--short` gains `writers`. `transactions` and `retention` moved, with one event renamed that no rule read. |
+| `overload.py` | The flood is given its way of picking questions. | As strict: the default is the same function, on the same dice. |
+| `record.py` | An event is encoded before the lock, and written by a thread. | As strict. Its time and its place are still taken together, after a receipt and before a sending. If the writer fails, the record has no end, which fails the run. |
+| `sick_disks.py` | The faults are prepared by a function that a new scenario shares. | As strict: the same kinds, roles and order. |
+| `strangers.py` | A loader may drop a table that they made, so the door of an admin is now an admin's table. | As strict for today's rights. A loader's `CREATE TABLE IF NOT EXISTS` of it comes first, and must not make it theirs. |
+| `partners.py` | Its loops are methods, which `by_value`, `versions` and `sick_side_files` share. | As strict: the same seeds, statements, faults and counts to wait for. |
+| `judge/partners.py` | It also judges earlier versions. `by_value` need not have seen a join laid out in part. | As strict for `partners`. `by_value` has a rule of its own in that place. In both forms an answer may be older than an earlier one that showed an unacknowledged change, and the estimates of a stream that broke are not judged. |
+| `test_RF06_an_expiry_that_an_undo_overtakes_*` | A table with no hold counts as not yet held, where it raised an error. | As strict. It waits for the same two days, and asserts the same rows. Only a passing state that it never meant to judge is let by. |
+| `changes_to_a_partner_are_patched_in_*` | 5% of the partner is deleted, and not 0.1%, before files must be made again. | Its answers are judged as before. **It is not as strict about when files are made again**, and could not be, since the rule is now 1%. Alone it passes any threshold up to 5%. `a_segment_is_much_changed_by_its_share_*` holds the threshold between 0.2% and 2%, so together they hold the rule closely enough. |
+
+## What could fail by chance in `make test`
+
+The short scenarios and their judges were read for a way to fail on a sound engine.
+
+| Rule | Finding |
+|---|---|
+| `stragglers_bite` in `every_copy_slow` | **It could.** The three slow workers must have over 99.9% of what the heavy load adds to the disks, and the catalog's mirrors counted too. The kept record has 99.936%, with 3.4 kB to spare, so a mirror that wrote an earlier entry late would have failed it. It now weighs only segments, with the same limit. |
+| `intervals_cover` | A cell of under 100 runs is judged at a risk of one in 100,000. One of more is judged at three standard errors, which is one in 740 if it covers exactly 95%. |
+| `test_judge.py` | It reads kept records, and has no clock and no unseeded draw. |

@@ -1,0 +1,126 @@
+# The targets, met and missed
+
+Every target of the work since `6cc3c335`, with its latest figure. A model that wrote none of the engine compiled it from the records, and ran only what [the last check](the-last-check.md) lists.
+*Not measured* means that no run has a figure for it. Unless a row says *this build*, its figure is of an earlier build, and the engine has changed since.
+`cost`, `mix`, `explore`, `analysts`, `coverage` and `growth.py` are acceptance checks that are kept outside this repository.
+
+## No known loss or wrong answer
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| The fixes that `6cc3c335` took back are in | Met | [One engine](../one-engine.md) |
+| CH04, CH05 and CH08 are mended, each with a test | Met | [A token](../bugs/a-change-outlived-its-token.md), [tuples](../bugs/tuples-with-nulls-were-out-of-order.md), [a hot key](../bugs/a-full-join-paired-a-hot-key.md). CH06 and CH07 are open, and are refusals. |
+| A stop under `HAVING` drops no large group | Met | [Undecided groups](../undecided-groups.md) |
+| A retention is held at every long gap | Met | [330 of 330 comparisons with a model](trying-the-last-known-faults.md) |
+| The console draws every row, dates an old answer, and saves the number of groups | Met | [Its tests, and one try](trying-the-last-known-faults.md) |
+| A person can be shut out everywhere | Met | [`NOLOGIN`](../shutting-a-person-out.md) |
+| Bugs and limits are listed apart | Met | [Known issues](../../docs/known-issues.md), [limits](../../docs/limits.md) |
+| Somebody else has tried to break each fix | Met | [Four finds](trying-the-last-known-faults.md) |
+
+## One engine
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| A quick profile, `make check` and `make quick` | Met | The Makefile |
+| What earlier releases stored opens whole | Met | `test_upgrade.py`, formats 13 to 17 |
+| It has landed | Not yet, when this was written | |
+| `make demo` ends exact | Met | [On the merge](the-promises-on-one-engine.md#runs-on-the-merge) |
+| All the outside defects pass but CA42 | **Missed** | [639 of 646](the-check-at-b78bbde8.md). Three tests expect the names of plans that are gone, and three ran out of time. |
+| The outside checker of promises is clean on a new seed | Met | [No violation of 28 rules](the-check-at-b78bbde8.md) |
+| `coverage --faults` passes in both layouts | Met | [96.2% and 95.8% at the least](the-promises-on-one-engine.md#runs-on-the-merge) |
+| `mix` at 100 million events: 27 times less CPU than DuckDB to usable | **Missed** | [26.4, once](the-first-growth-on-one-engine.md#targets) |
+| The same: 10 to exact | Met | 12.0 in that run |
+
+## The main job at its real size
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| A small load costs by its rows | Met | [0.31 core-s on 32 workers and 0.54 on 128](../small-writes.md), from 11.3 |
+| `growth.py` passes: no small write grows faster than the workers to the power 1.25 | **Missed** | [1.55 in bytes for a tariff, and 1.43 in CPU for two quotes](../small-writes.md) |
+| Laying out grows no faster than the power 1.3 | Met | [0.99, once](the-first-growth-on-one-engine.md#targets) |
+| A broadcast is priced by its readers | Met | [Joining by cell](../joining-by-cell.md). Not tried again on 1,000 workers. |
+| `overload` passes unchanged | Met | [Once](../one-budget-for-lateness.md) |
+| `overload_fixed` passes unchanged | **Missed** | [A p99 of 3.37 s afterwards, for 1.17 before](../one-budget-for-lateness.md) |
+| `rush` passes unchanged | Not measured | |
+| 128 workers with a feed, and calm within 30 s of a restart without side files | Met | [26 and 27 s](../a-cold-cluster.md#what-it-measured), on a lightly optimised build |
+| The tail with two copies | Not measured | It was [16.9 s](../../docs/performance.md), before partitions with one fast holder were copied. |
+| 4 billion events on 40 machines: a p99 under 2 s | **Missed** | [44, 3.8 and 33 s in three runs](../where-the-time-goes.md#the-runs) |
+| There, no row is lost when the power is cut | Met | None in two runs |
+| There, all work stops within 2 s of a cancel | **Missed** | 8, 2 and 5 workers were busy. |
+| 40 billion events on 400 machines: a p99 under 5 s, a bounded backlog, a cancel | **Missed** | [The analysts never ran](../where-the-time-goes.md). Loading took 698 s, and 4% was laid out. |
+| 1,000 workers over 200 GB, to the same limits | **Missed** | [251 of 347 queries timed out](the-three-sizes.md), before the causes were mended. Not run again. |
+
+## What an answer costs
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| `cost` at 400 million events: 500 times less CPU to usable | **Missed** | [92 to 111](the-final-figures.md#the-headline), from before the merge |
+| The same: 40 to exact | **Missed** | [26.8](../a-page-at-a-time.md) |
+| `mix` there: 200 to usable | **Missed** | [62](the-final-figures.md#the-mix), from before the merge |
+| The same: 25 to exact | **Missed** | [20.8](../a-page-at-a-time.md) |
+| One wide table with `--layout auto`: 15 to usable, and 4 to exact | Not measured | [6.0 and 2.96](the-final-figures.md#one-table-that-is-already-joined) before the merge, with a fixed layout |
+| `explore` with corrections and faults: a p99 of 0.5 s, and 20 times less CPU | Not measured | [0.77 s and 8.5](the-final-figures.md#analysts-who-explore) before the merge |
+| 2,000 analysts with faults: a p99 of 2 s | Not measured | |
+| Strata by value pass the whole coverage table before they are the default | **Missed** | They were the default first. [The last whole table](the-check-at-b78bbde8.md#what-the-coverage-table-did-not-meet) met none. Their cases have since held in 60 runs each. |
+| The 500 largest lanes within 5% for 0.25 core-s, at 200 million events | **Missed** | [0.57 to 0.70 at 100 million](../orders-by-value.md) |
+| A usable headline at most 1.5 times dearer from 100 million to a billion events | Not measured | |
+| A p99 under 5 s with the columns at four times the memory | Not measured | [Missed](beyond-memory.md) before the merge |
+| A scan that keeps moments costs as a plain one | **Missed** | [1.2 to 1.4 core-s for 0.7 to 1.0](../the-way-to-exact.md), from 3.1 to 3.8 |
+| The many-to-many join to exact: 20 core-s at 4 billion events, or 0.5 at 100 million | **Missed** | [1.0 at 100 million](../joining-by-cell.md) |
+| Fixed costs and planning are halved | Not measured | [Two costs that were a third of planning are gone](../few-pages-of-each-segment.md). |
+| No everyday query takes over twice DuckDB's CPU, or 10 ms | **Missed** | [The latest rows take 15 times, `MIN` and `MAX` 6, and a top 10 nearly 5](../everyday-queries.md). Only HTTP was timed. |
+
+## The second question
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| 55 of 76 questions are usable with half the rows read, at 100 million events | Not measured | [25 were asked at 20 million](../second-questions.md#measured). It was 28 of 76. |
+| None is refused | **Missed** | `LATERAL`, `MODE`, `TABLESAMPLE`, the `AVG` of an interval and a `PIVOT` without its values still are. |
+| All equal DuckDB, and each is timed beside it | **Missed** | Those 25 do, and were. |
+| Estimates for what is computed from each lane's mean | **Missed** in part | [Indexes and comparisons like for like have none where lanes are rare](../second-questions.md#what-still-has-none). |
+| Estimates where whole shipments are the unit | Met | [The same entry](../second-questions.md#whole-shipments) |
+| A stop at a width, or at a sign | Met | [0.8% to 6.2% read](../second-questions.md#measured) |
+| Row policies and column grants that keep their estimates | **Missed** | Not built |
+| A bid comes back as a workbook with its bounds | **Missed** | Not built. It comes back as CSV. |
+| A share that is reserved for a group, a queue beyond `max_queries`, and ODBC | **Missed** | Not built |
+
+## The only home of the data
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| Earlier versions, `RESTORE` and `UNDROP`, under load and kills | Met | [The scenario `versions`](the-check-at-b78bbde8.md#the-work-that-followed) |
+| They are bounded under a day's feed | Met in a unit test | [A checkpoint of 0.74 MB](../earlier-versions.md#what-a-days-feed-costs). No cluster ran that feed. |
+| A backup's place keeps its versions, may be a bucket, and survives a kill | Met | `test_backup_versions.py`. [Two backups to one bucket can race](../backups-keep-their-versions.md#buckets). |
+| A backup's time falls on 2, 4 and 8 workers | **Missed** | [9.1, 7.0 and 7.1 s](../backups-keep-their-versions.md#does-the-time-fall-with-the-workers) |
+| A key for each machine | **Missed** | Not built: W29 |
+| A feed from Kafka, and `sync` past a Delta `OPTIMIZE` without a key | **Missed** | Not built |
+| A Debian package | **Missed** | Not built |
+
+## The code, the manual and the tests
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| `make test` ends 20 minutes after its build | **Missed** | [22 minutes](the-first-growth-on-one-engine.md) |
+| `cluster` is six services | Met | [It has 350 lines left](../services.md). |
+| No crate but `sql` has over 17,000 lines | Met | The largest is `execute`, with 16,700 in `src`, on this build. |
+| No circle of imports has over five files | **Missed** | [Each service's files are one circle](../services.md#what-is-left). |
+| The names are the field's | **Missed** | The same entry |
+| A manual of about 20,000 words | **Missed** | 61,500 |
+| Joins are taken out of projections, if nothing needs them | Not measured | [It is still open](../a-cold-cluster.md#wrong-guesses). |
+| The metastore is simulated from a seed | **Missed** | Not built |
+| A newcomer follows a query and an `UPDATE` without doubling back | **Missed** | [Two readers did double back](a-walk-through-the-architecture.md). The mended text has had none. |
+
+## The checks and the figures
+
+| Target | Verdict | Figure, and where it is from |
+|---|---|---|
+| The promises are listed, and none is weaker | **Missed** | [The last check](the-last-check.md#where-the-promises-are-weaker) |
+| The fault suite has what is new, with a planted lie for each rule | Met | `postings`, `seasons`, `sick_side_files`, `zones`, `by_value`, `versions`, and the feeds of `merges` |
+| The failures of `overload` and `embedded` with seed 130363 are explained and mended | **Missed** in part | [The late cancels were the recorder's, and the focus is inferred to be](the-promises-on-one-engine.md#late-cancels-and-a-focus-that-was-not-kept). The p99 of 16 s did not come again, and is not explained. |
+| The code for buckets is read against their documents | Not done | |
+| `make faults` whole, on a new seed | Not measured | |
+| `make coverage` | Not measured | [100 runs of each case](coverage-at-b78bbde8.md), before the sampler last changed |
+| TPC-H and TPC-DS equal DuckDB | Not measured | |
+| The last commit is timed against `6cc3c335`, `07c3d5eb` and `10e664c`, and loading, exact-only queries and TPC-H are at most a fifth dearer | Not measured | |
+| It is measured beside DuckDB and ClickHouse, on the tables and already joined | Not measured | [From before the merge](the-final-figures.md#beside-duckdb-and-clickhouse) |
+| The README is followed in a fresh clone, and the wheel installed from outside | Not measured | |
