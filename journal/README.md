@@ -1,7 +1,8 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, and why one was chosen. An entry is true
-of the day on which it was written. [The manual](../docs) says what holds today.
+of the day on which it was written. [The manual](../README.md#the-manual) says what holds today. Some entries end with *The rules in force*, which has
+the thresholds and mechanisms that the manual leaves out.
 
 - [Where the time goes](where-the-time-goes.md) has the main job's phases and requests beside the hardware's limits, on 400 machines and on 40.
 - [bugs/](bugs) has one file for each cause of a bug. Those named `in-*.md` list the early bugs of one part.
@@ -181,10 +182,47 @@ of the day on which it was written. [The manual](../docs) says what holds today.
 - [Schemas, and tables of one's own](schemas.md)
 - [The console's time left](time-left.md)
 
+## Benchmarks
+
+Each says more in its header, or under `--help`.
+
+| Command | Measures | Reported in |
+|---|---|---|
+| `ballpark analysts` | The p99 to usable under 200 analysts, and whether the intervals were honest. With `--exploring` they seldom ask the same thing twice. | [the results](../docs/performance.md) |
+| `tests/fleet/trial.py` | The same on [separate machines](../docs/separate-machines.md) | the same |
+| `scripts/slow-down` | Nothing: it stands in for a slow machine, beside the analysts | the same |
+| `make bench` | Loading, and each query, beside DuckDB | [the results](../docs/performance.md) |
+| `scripts/measure` | That and the analysts, for any build | the same |
+| `make bench-load`, `bench-trickle`, `bench-workers` | Loading from Parquet and CSV; a load every second; 1,000 workers on one host | the same |
+| `scripts/clickhouse.py`, `scripts/spark.py` | The headline query in other engines, which you must `pip install` | the same |
+| `make bench-segments` | The analysts on a catalog of 90,000 segments, with a coordinator killed | [the-collapse](the-collapse.md) |
+| `make bench-arrivals` | The analysts' p99 and widths, while both big tables take a load every 10 s | [the results](../docs/performance.md) |
+| `make bench-by-value` | Questions about the busiest lanes, and about one, on a dealt table | [orders-by-value](orders-by-value.md) |
+| `make bench-rows` | What ten times the data costs a usable answer, and what a small load does | [the results](../docs/performance.md) |
+| `make bench-scan` | The mix to exact on one worker that has the share and the partners of a large cluster's, calm and beside corrections. | [a-page-at-a-time](a-page-at-a-time.md) |
+| `make bench-masks` | What deleted rows cost a query, and what steady updates leave behind | [masks](masks.md) |
+| `make bench-catalog` | What a coordinator spends, and how soon it serves, with 60 TB of segments on 400 workers | [a-catalog-of-productions-size](a-catalog-of-productions-size.md) |
+| `make bench-cold` | What one query reads from a cold disk, on narrow and wide rows | [reading-from-disks](reading-from-disks.md) |
+| `make bench-corrections` | What an UPDATE, a DELETE and an INSERT cost, at two sizes of table | [the results](../docs/performance.md#corrections) |
+| `make bench-pricing` | The CPU of ASOF JOIN, `arg_max` and other pricing SQL, beside DuckDB | [pricing-sql](pricing-sql.md) |
+| `make bench-questions` | Which of an analyst's further questions have intervals, where they stop, and their times beside DuckDB | [second-questions](second-questions.md) |
+| `make bench-everyday` | The same for the latest rows, one row by its key, and the like | [everyday-queries](everyday-queries.md) |
+| `make bench-limits` | Nothing: it holds the engine to the limits of speed in `tests/defects` | [the known issues](../docs/known-issues.md) |
+| `make bench-feed` | How many upserts a second a feed gets in, and what one row by key costs | [changes-by-key](changes-by-key.md) |
+| `make bench-fairness` | What one heavy user costs another | [fairness](fairness.md) |
+| `make bench-bursts` | What one user's burst costs that user, another, and a writer | [bursts](bursts.md) |
+| `make bench-rounds` | What a round costs besides its rows, on many workers and partitions | [one-visit-to-each-worker](one-visit-to-each-worker.md) |
+| `make bench-usable` | What a usable answer costs at 100 million events and at a billion | [few-pages-of-each-segment](few-pages-of-each-segment.md) |
+| `make bench-import` | Loading from S3, with more and more workers | [loading-from-object-stores](loading-from-object-stores.md) |
+| `make bench-joins` | What each shape of join moves | [checks/what-joins-moved](checks/what-joins-moved.md) |
+| `make bench-lookup` | What it costs many workers to get one lookup table | [fetching-a-lookup](fetching-a-lookup.md) |
+| `cargo run --release --example slices` | Building and reading segments, with no cluster | [segment-format](segment-format.md) |
+
 ## Testing
 
 - [Tests judge the engine from outside, and are shown to bite](judging-from-outside.md)
 - [The fault suite](fault-suite.md)
 - [A shorter `make test`](a-shorter-make-test.md)
 - [Taking `cluster` apart](services.md)
+- [A shorter manual](a-shorter-manual.md)
 - [The work that is kept aside](the-work-that-is-kept-aside.md)

@@ -28,3 +28,18 @@ about 20 s in outages. It was still advancing, and no coordinator had logged a w
 
 **A second try** killed members of an eleven-worker cluster under writes, put back an old or empty catalog with no marks, and started the stale workers first. No read lacked an acknowledged
 change. But some runs [stopped on a change that had never been acknowledged](bugs/a-fork-by-an-unacknowledged-change.md).
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+At a **cold start**, when no witness that answers has been running since the cluster last served, a quorum is not enough: all their disks could have been rolled back.
+The coordinator then waits for every host, or with five or more for the whole replica set. To go on without one, start it once with `--trust-catalog`.
+A witness that comes on an empty folder ends the wait. But if the catalog and most of the witnesses are on empty or copied folders, it takes their former disks, or that flag. Copies need neither if the cluster was copied whole, or a coordinator still has its own folder.
+
+The leading coordinator chooses the replica set on distinct hosts and [across the zones](zones.md), and logs each `new replica set`. It replaces a member that is retired, or has been down or had a bad disk for a minute. It replaces those whose disks are full if loads would otherwise stop.
+While fewer than seven hosts are up the set is smaller: a change then needs half of it, rounded up, and a coordinator more than half.
+
+The coordinators, and workers on seven hosts, also note how far the log has been acknowledged, in the file `catalog-marks`. So a catalog that is
+rolled back together with a mirror waits too, unless all those files are as old or out of reach. A worker whose folder has been put back from a copy
+of its files notices that, and its word does not count until it has been in a serving cluster.

@@ -42,3 +42,15 @@ after the first, on a shared machine, with builds that were only partly optimise
 We expected to pay in memory. It fell, presumably because tasks that ran at once each had a copy of their own.
 
 On that disk a load was already refused with a clear message, and the whole cluster already restarted. `full_disk.rs` now holds both to it.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+**Keep more than the reserve free** on each worker's disk: a fifth of it, or 8 GiB if that is less. Loads and repair may use the reserve, and the cache half of it. Compaction, rebalancing and
+retirements wait instead, and go on when there is room; the leading coordinator logs `waits for room`. A projection goes to other hosts, and waits only if too few have room. Only a load clears the cache to make room. Meanwhile small loads pile up, and queries slow down.
+
+**On a full disk** queries go on, and what they fetch is held in up to an eighth of the worker's memory. A load goes to other hosts, or fails with `disk_full`.
+The embedded catalog and each worker's mirror set aside a MiB or two more than their own size, in `*.spare` files, so that `DROP TABLE` can still free the disk. They also hold 68 inodes.
+Of the catalog's spare, and of that of a write quorum of the mirrors, loads and upserts may use a quarter, and other corrections half; then they fail with `disk_full`.
+An etcd member sets aside, at each start, room for its database to double, and 4 MiB for starting on a full disk.

@@ -85,3 +85,22 @@ A machine's 100 million events now take about 75 core-s in one copy on this host
 | Keys that do not count upward are still sought in every earlier segment. | That is so of events that are sharded by `quote_id`. |
 | A correction beside a disk that hangs takes 8 s. | Its build and its copy are each given 4 s, and again once the worker's 10 s as a laggard are over. |
 | Compaction and projections repeat nothing. | They wait until a hung disk counts as stuck. |
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### A late worker
+
+A write does not wait for a worker that is slow, or whose disk hangs. The work is done again elsewhere, and whichever ends first counts.
+The coordinator logs each case, and pays for it from [its budget for lateness](../docs/overload.md#when-many-nodes-are-late).
+
+| Work | Is late after 4 s at least, and | Then |
+|---|---|---|
+| Reading files | 1.5 times the load's median, once no file waits | An idle worker reads them too. |
+| Finding a correction's rows | 1.5 times the median | The other holders search those segments too. |
+| Building segments, or a mask | 1.5 times the median | Another of the partition's holders builds them too, if it has under half as much to do. |
+| Keeping a copy | 3 times the median, and no build has ended for 4 s | The next host in line keeps it. With none, the write goes on with two copies, and repair makes the third. For 10 s the late worker is given no new copies. |
+
+Larger steps are given longer. A write still waits until its rows are on two hosts, and in two zones if two are up.
+Compaction and projections repeat nothing, and with `--copies 1` only reading is repeated. Rows that a slow worker has already read must still be fetched from it.

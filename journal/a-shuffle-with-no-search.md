@@ -53,3 +53,47 @@ The changes were built together, so their gains were not measured apart. Nothing
 - The broadcast side of `one_carriers_market` is still a scan of the quotes' window.
 - [Small steps](bugs/a-shuffled-join-in-small-steps.md) cost what they did: 3.8 core-s against 4.1 for 128 rounds. A third is the network's threads, and every meeting lists every earlier block.
   The cure is to join several rounds in one stage, with the round in the mark's spare bits.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### A shuffled ripple
+
+A right side of up to 12 million rows, and a quarter of the left's, is read whole at once. A larger one is sampled, and is finished only once that costs no more than a few times the left's sample, or on the way to exact.
+So the rows before a usable answer depend on how much the values vary, and not on the tables' size. Nothing is built or kept for later queries, so no load or correction outdates anything.
+
+- **Rows are summed by key at their owners**, where the measures are sums of products of one-sided terms. A sender sums them too if that halves them, or if a key is hot.
+- **Keys that are integers or dates are not hashed**, if the ranges of the right side's multiply to 2³¹ values or fewer. Each has a *cell* in an array with an axis for each column. Senders then always sum their rows by cell, and
+  leave out the left rows that lie outside the array. An owner indexes its share of the cells in an array, unless that would be mostly empty or a hot key is split.
+- **A query that is usable ends with a plain scan**, if that is soon over and under half of its left side is read. The owners keep what they have of the right side. Left rows then carry no trace of their slices, and are summed by key before they are joined.
+- **A right side's outliers add to the weight of their keys.** The left table is searched for the rows that join them only if it has under 16,000 rows for each time that
+  the largest exceeds an ordinary row. It is also searched, whatever its size, if that is over 16,000 times, or if a third table makes the outliers.
+- **A large join's samples have 16 owners.** It goes on with more once they outgrow those, or on the way to exact, and reads the samples again for that.
+  It then has at least one for every 8 million right rows, as far as there are workers.
+- **A worker that lacks memory, or a disk to spill to, is passed over.** If the others lack it too, the join waits: a second for every 10 million rows of its inputs, and five minutes at most. Then it goes on without estimates.
+- **An owner that is late is hedged.** Its range is also given to a neighbour, who pulls the same blocks, and the first reply counts. Workers that are known to be slow own nothing.
+- **The right side is read in long runs** unless it has joins of its own, or both tables may have the same values of their shard keys. It is then read in blocks of up to 8 rows, which costs more. So it is wherever [its rows must be scattered](../docs/estimator.md#1-the-design-design).
+
+### Key filters
+
+A Bloom filter of one side's keys keeps the other side's rows at home if they have no partner. None is sent until it is expected to pay.
+
+| Shape | The filter holds | Sent when |
+|---|---|---|
+| broadcast | Each integer key by itself, as a bitmap where its values lie close. A key such as `date_trunc('minute', t)` is tested on the stored `t`. | Always, with the rows. A test that half the rows pass is dropped. |
+| partitioned lookup | A range's keys | The keys that were sent in vain have cost as much as it will |
+| shuffled, while both sides are sampled | The keys that both samples have. Owners are sent the keys first, and rows that fail wait for a later round. | It and all before it cost under three quarters of moving the rows |
+| shuffled, once the right side is whole | That side's keys, and the left sample's | A sample of each side's keys says that it saves more than it costs |
+
+No filter changes an estimate, or narrows an interval.
+
+### Memory and traffic
+
+`--shuffle-memory` is for all of a worker's shuffles together, and is a quarter of its memory by default. Blocks that do
+not fit spill, a large right side is joined in portions, and jobs wait their turn. Three things are not reserved ahead:
+the pages that a sender has on the wire, totals of more than 16 MiB, and the other joins of the same query. A hot key's rows are split among the owners.
+
+Each range of keys has a filter of its own, and up to 512 keys are listed exactly. Left and anti joins keep every left row, so only their right side can be filtered.
+
+`make bench-joins` measures what each shape moves, and checks each answer against DuckDB. [The results](../docs/performance.md#not-measured-on-this-engine) have its targets.

@@ -42,3 +42,34 @@ Every run, on seed 1 and a host whose load was 50 to 220. The new builds were at
 | After | 4.6 | 1.26, 0.91 s | **failed**, only because the scenario offered 12.5 queries a second, just under the 90% of three times capacity that its judge asks for |
 
 Nothing was mended for slow clusters. A queue that steps aside after some 8 s, into a backlog that refuses nobody, is still the thing to try.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Queueing and shedding
+
+All 200 analysts may ask at the same moment. They are queued, oldest first, and none is refused, however slow the cluster is.
+
+The queue for a usable answer may hold 256 queries, or as many as were served in the last 10 s if that is more. A query that finds its coordinator's queue
+full waits for a place, 0.5 s over HTTP and 2 s otherwise, and is then refused. The same limit holds for all coordinators together, once it has been passed for 2 s.
+From then on every coordinator keeps only as many of that user's queries as it has served in the last 2 s, and refuses the rest before it has spent anything on them:
+
+```
+HTTP/1.1 429 Too Many Requests
+Retry-After: 1
+
+{"error": {"code": "overloaded", "message": "the cluster has been sent more queries than it can serve, ...", "transient": true}}
+```
+
+- **A query that has begun is never shed**, and one that is resumed is always let in.
+- **Each user is judged apart.** Nobody else counts against you for more queries than you have waiting yourself, and the user who has most does not count at all.
+  So one user's burst gets no other's queries refused, and a user who is waiting for nothing else is always let in.
+- **Changes are not shed**: loads, and statements such as `INSERT`, `UPDATE`, `CREATE` and `ALTER`.
+- The workers stay busy, so answers keep coming at about the cluster's capacity.
+- A coordinator goes back to queueing a user's queries once it has refused none of them for 5 s.
+- Queries that run on to exact are counted apart, under the same limit. Until they reach it, an overload leaves them only their reserved share.
+- Queries that wait out an outage are not counted.
+- The first 256 drain like any queue. On a cluster so small that one has waited 30 s to begin, it steps aside, and runs in the background.
+
+A coordinator logs `overloaded` when it begins, and `ballpark_queries_total{end="refused"}` counts the refusals. `make bench-bursts` measures a burst.

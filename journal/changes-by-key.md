@@ -81,3 +81,29 @@ The later build in each pair had other changes too. A MERGE still opens every pi
   A load's tombstones now have an id that is made of the load's, and the undo takes them out. A deletion that they had overshadowed is then forgotten.
 - The version's type was taken to tell one version column from another. A feed that went from milliseconds to log positions lost the rows of every key that it had ever deleted, without a word.
 - Debezium was assumed to send a change of key as a deletion and an insert. It does so only for the source's own key, so with any other the old row stayed.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Debezium
+
+```sh
+kcat -C -b broker -t shop.public.tariffs -e | ballpark load tariffs - --format debezium --primary-key id
+```
+
+This takes the values of Debezium's records, in JSON, one after another. They are applied in the order in which they come.
+`--version-column source.lsn` stores that field of each record's `source` as a column, and goes by it instead.
+
+- With their schemas, new columns get the declared types, and dates, times, timestamps and decimals are converted, in arrays too. Without, have the connector write them as text, as `decimal.handling.mode=string` does.
+- A `NUMERIC` with no scale becomes `DECIMAL(38, 9)`, and a value with more places is refused. Arrays, maps and structs become `JSON`, and bytes stay in Base64. A string that enters a `JSON` column is its document.
+- An update whose `before` has another primary key deletes that key. Rows may exchange their keys, if one file has both updates.
+  If the first was in another file, the second is refused, because the row with its old key has other values than its `before`. Then load all of that transaction's records from one file.
+  So is a row that takes a key and leaves it again in one transaction, while another row keeps it.
+  Such updates are compared if they have a `txId`, and so are the deletions of a file's first transaction. If the table's row is merely out of date, `DELETE` it and load again.
+- Give the table the source's primary key, or the source `REPLICA IDENTITY FULL`. PostgreSQL otherwise sends a deletion with a zero or a default in the key's other columns. So one that has such a value in its key
+  is refused, unless the record shows that value to be real or you give `--whole-deletions`.
+- A version column of the source's own needs whole rows in `before`. PostgreSQL otherwise sends a deletion with a placeholder there. So a deletion is refused if its version is NULL, or lower
+  than its row's. Then load with no version column, or by `source.lsn`. If the source does log whole rows, `--whole-deletions` passes such a deletion over as late.
+- Kafka's tombstones and logical messages are passed over.
+- A truncation is refused, and so is an update that lacks a long value of a column that is loaded. Give such a PostgreSQL table `REPLICA IDENTITY FULL`.

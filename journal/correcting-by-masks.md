@@ -67,3 +67,27 @@ as a new file. That costs a build, and buys a rule which the standing search nee
 
 **Weak spots.** A replay rewrites segments for each later correction, and corrections can now come a hundred times as fast. It cannot pass a MERGE or an upsert at all. Masking the
 load's own rows where they have come to lie would cost only those rows, and is not built. A DELETE still rewrites the segments of a projection, and an UPDATE empties it.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### What a correction costs
+
+| The condition has | Its rows are found by |
+|---|---|
+| `=` or `IN` on the shard key | One seek for each key, in the segments whose partition and range allow it |
+| A range of a number or a time | Reading that column, in the segments that overlap the range |
+| `=` or `IN` on another selective column | Reading it in the segments that may hold the value |
+| Anything else | Reading the columns that it names |
+
+A segment that loses over half its rows is built again at once, and not masked. So are the segments beyond a statement's first 8 million rows.
+[Measurements](../docs/performance.md#corrections).
+
+### Several writers
+
+A statement takes effect at one instant, on exactly the rows that the table has then, whichever coordinator takes it. No update is lost.
+Writers take no lock. One that is overtaken looks at what the other wrote, and writes again only if that touched its own rows, or a
+segment that it was building again. It then claims those rows, and younger statements to the same rows wait for its commit. Only one that is
+overtaken eight times, or three if its attempts are slow, claims the whole table. Loads then wait for up to a second.
+An undo that loads keep overtaking makes the table's other changes wait for it: for half a second at first, and never for over 32 s at a time.

@@ -41,3 +41,30 @@ columns and sharded by the key, and the side files are made from that copy. It t
 
 Gathers were 56% of an exact margin by lane over 53 million events, since each frame had rows of every band of time. Rounds with no labels now go segment by segment.
 In two alternated runs the gathers took 1.97 and 1.81 core-s a query before, and 1.76 and 1.33 after, on a machine whose caches were thrashed by other work.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Dealt tables
+
+Rows that lie together may be alike, so a sample of the stored order must be [scattered](../docs/estimator.md#1-the-design-design), which costs several times the CPU of long ranges. A *dealt* table is sampled in a random order of each segment's rows, as if it had no shard key.
+The cluster deals a table of a million rows or more whose samples are scattered, once five queries of any kind have sampled it. One that has a shard key and 32 million rows is dealt as soon as it is loaded, so that nothing is laid out twice. An admin can deal any:
+
+```
+> CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM shipment_events;
+> EXPLAIN SELECT lane_id, AVG(revenue) FROM shipment_events e GROUP BY 1;
+take e, dealt at random, from projection dealt
+```
+
+It is always `current`, and serves every column at once. No load, correction or change of columns waits for it or empties it.
+
+| A column of a segment | Is read |
+|---|---|
+| Has a [side file](../docs/side-files.md#what-they-take) in the dealt order | As fast as the table's own columns. |
+| Has none | By gathering the same rows from the segment, at several times the cost. A partner's column is gathered from its side file in the stored order, if it has one. |
+
+One thread of each worker deals the segments that its tasks have gathered from, and [a cancel stops it](../docs/side-files.md#what-they-take) as it does laying out. A round deals a segment itself only if it reads an eighth of it, or for 65,536 rows in all.
+
+The sample and the answer are the same either way. A query that needs whole keys, such as one that aggregates by the shard key first, reads the stored order.
+Rows stay in their partitions, so a key that fills one partition keeps its holders busier than the rest. If side files have spent the budget, the segments that lack them stay dear. Under `--layout fixed` there is no budget, so all of them do.

@@ -50,3 +50,32 @@ ORDER BY could have met that. Gathered streams now have a request each (`transpo
 - Nothing survives the coordinator.
 - Steps above the first shuffle start again: a join of two large tables by a key that shards neither, a large sort, a window.
 - Unmeasured beyond 20 workers.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Workers, and losing one
+
+Every worker that holds rows of the query scans them, unless the query is so small that fewer are quicker. One with a window that says `IGNORE NULLS`
+is computed on the coordinator. If a worker is lost,
+the query carries on with the others. It keeps:
+
+- every result that it has materialized;
+- the *checkpoints* in the other workers' memory, which hold what their scans, and the joins and partial aggregates fused
+  with them, have given. A worker makes one whenever its work has grown by a quarter.
+
+It repeats the lost worker's share of those scans, and whatever lies above the first shuffle. A scan that gives more than
+64 MiB a second is repeated too, and so is what does not fit in a thirty-second of a worker's memory.
+
+After two losses the coordinator also runs the query alone, which no worker's failure stops. If the coordinator is lost,
+the query starts again on another.
+
+### Large answers
+
+No row is sent until every worker has vouched for all of them. So an answer of over 16 MiB is written to the
+coordinator's disk, and is sent from there as fast as the client takes it, by HTTP, the PostgreSQL wire or Flight SQL.
+It counts against `--exact-spill`, like the query's other files. Each part is checked as it is read back. If the disk has damaged one, the answer breaks off there.
+
+The measurements, and the designs that lost, are in the journal: [planning](planning-exact-queries.md) and
+[losses and large answers](exact-work-across-a-loss.md).

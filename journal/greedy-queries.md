@@ -105,3 +105,24 @@ The memory was in use, by batches on their way between operators. On a node of u
 - A scan [goes by a segment's average row](bugs/a-scan-of-very-long-texts.md), so a page of far longer texts is decoded whole.
 - Growing a hash table is still one step, whose time follows the number of groups.
 - The look needs Linux's `/proc`. Elsewhere only the budgets and the limit on text apply.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Turns, and memory
+
+A node runs four of these queries at once, and a coordinator eight small ones besides. The next is that of the user who has the fewest
+running, and then the oldest. Once queries have run for 2 s, a user who has under half as many as another may begin more beside them, up to four times
+the usual number. A user who has none may begin one until 256 are running. A query that waits out an outage holds no turn.
+Once its node has any other work, such a query takes only a tenth of a contended core. If one begins beside more than eight that have run for a second, those keep a seventh of their weight on a contended core, until their attempts end.
+
+When a node runs short of memory, the oldest query goes on, and the others wait and try again. A query is taken for the cause only if nothing else
+ended with it, and the node holds under an eighth of its memory once it has left. If there was other work, that must be so three times more often than not.
+It then tries smaller batches, joins, sorts, windows, percentiles and counts of distinct values that can spill, and doing without the workers that have less memory than the rest, before it fails with `out_of_memory`.
+A join without an equality cannot spill, so one of its sides must fit on a node. So must a window's frame if its start moves from row to row.
+Windows and percentiles do not spill in a plan that is expected to make over a billion rows, and 32 for each that it reads.
+A query that lacks disk first does without the workers that have less of it than the rest.
+
+A worker drops its indexes if they are in the way. A query waits for the memory of older exact-only queries and of loads for as long as they last, and
+for that of queries with estimates for ten minutes.

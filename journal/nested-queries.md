@@ -54,3 +54,68 @@ Queries 5, 47 and 57, with small groups, are 7 to 10 times.
 - A filter on a calendar table prunes no segments of a sampled table. It does on the exact-only path.
 - A key of text is never known to have shown all its values, so a mean or the greatest mean over such groups seldom has an interval.
 - `MIN` and `MAX` for each shard key; `COUNT(DISTINCT)` by a shuffle; `EXISTS` under an OR; `UNION`, `INTERSECT` and `EXCEPT`; a focus on a nested query.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Errors that span groups
+
+Groups are estimated from the same slices, so their errors are correlated. A block therefore keeps each group's differences within
+pairs in 32 bundles, the same for every group. Any linear function of the totals then has 32 *replicates*, whose squares add up
+to its variance. Other functions are replaced by their tangents, as [within one group](../docs/estimator.md). The
+bound for rows that the sample lacks is carried beside the replicates, so the half-width follows the one rule.
+
+A quotient, a product, a power or a logarithm of estimates is a little biased. In a sum or mean over many groups the errors cancel and the biases do not.
+So each value carries its bias, to the second order, and the half-width of such a sum gains one and a half times that of its terms together.
+
+To the first order, a sum over many groups' means is one total, in which each row has the slopes of its own group. So its replicates are pooled, and its bound is the
+greatest of any group (`finalize/outer/curves`). A group of only a few units adds all that its mean might be off. So the total of a bid, an index on a fixed basket or a comparison like for like
+is narrow once nearly every lane has a few dozen rows in the sample.
+
+A CTE that is used twice is one block, so its errors cancel where they should. Different blocks have different seeds, and theirs never do.
+
+### Groups that have not been met
+
+To a sum of totals, an unseen group is a zero, which the bound allows for. To a count of groups, a mean over them or a `LAG`, it matters
+however small it is. So each step of the outer query knows how many rows it may lack:
+
+- None, if it has met every combination of its keys that the stored ranges allow: twelve months of twelve. A join to a complete list allows only the keys on it: 2,000 lanes of a bid's 2,000.
+- Otherwise at most what the groups that were barely met suggest. That gives the upper end of a count of groups, and of `COUNT(DISTINCT)`.
+  The lower end is what has been seen. The value between them is a guess, and the interval is wide until most values have been met twice.
+  Only the lower end is certain: the upper one is widened if the row is picked, or is one of many under a `MIN` or a test.
+
+A sum over means has no interval while a group may be missing, and the notice says so. One lane of a bid that has no shipment at all is enough for that, since no sample
+tells it from a lane with one. A sum of squared totals needs no such care: its bias allows for the groups that were missed.
+
+Rows that estimates have picked, by a filter, a rank or a `LIMIT`, are flattered by that, and their intervals are widened as under `HAVING`.
+An aggregate *over* such rows has no interval.
+
+### What is taken for certain
+
+Only what a step knows to be so. Each cell is sure to have a value, sure to be NULL, or unsure.
+
+- A count of groups runs from those that are sure to count up to all that may. `COUNT(*) FILTER (WHERE claims = 0)` is sure of no lane until the end.
+- A NULL holds a query up, unless it is sure to stay, as before the first month.
+- A key that is taken from another row has no bounds, but may be the wrong one: the dearest lane, or the optional side of an outer join. A notice names its column,
+  and the answer is not usable until it is sure in the largest rows. If estimates chose it, that is when the answer is exact.
+
+### A key's rows, and then the keys
+
+A slice can hold a shard key whole. So where the inner aggregation is by the shard key, a worker finishes it, and each key
+becomes one row of an ordinary block (`plan/online/by_key`). There may be any number of keys. An aligned join finds all of a key's partners together,
+so its right side can be aggregated in the same way (`plan/online/summary`). A key's extremes and its first or last row are found in the same step (`plan/online/firsts`), and an `EXISTS` that is a value is a left join to the keys.
+All of these are plain queries to the coordinator, with no outer query.
+
+### A subquery's value
+
+A sum over the rows above an estimated average would be another sum in every round. So a subquery that decides which rows count is
+answered first, exactly, and its value is written into the block (`plan/nested/inline`). So is an average that rows are compared with, by a join or by a window.
+The first estimate waits for that, which takes a plain scan of the subquery's columns.
+
+### Faults
+
+A block that is held up holds up every update. A resumed query reads its blocks again with the same seeds, and is silent until
+it is as far as it was. A nested query cannot be focused, since a sum over groups needs them all read equally far.
+
+The choices are in [the journal](nested-queries.md).

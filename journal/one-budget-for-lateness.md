@@ -99,3 +99,32 @@ The suite's client was kept off the processors, and read lines that had long bee
 - The state flickers: each worker entered it about six times in 105 s. To hold it longer has not been tried.
 - In the gaps, queues still make healthy workers seem slow. That run of 128 workers had no slow machine, and chose 32 spares and 26 stand-ins. They should probably wait until the stages have their full room again.
 - On 1,000 workers a coordinator used 0.2 to 0.4 cores after a cancel. An idle one is estimated at 0.18 there, for announcements and inventories, where 0.1 is allowed. Nothing was changed for that.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### When many nodes are late
+
+Asking another node, asking again and dialling again each cure the lateness of one node, and add to that of many. So each node pays for them from one budget:
+64 at once, and then one for every twenty replies and four a second. Work that has failed, or whose node is silent, always goes to another holder at once.
+
+A node that is cut off stays silent, and one that is overloaded answers late. While eight or more of a node's peers, and over a tenth of them, have answered late in the last 2 s,
+it logs `many nodes answer late`, and:
+
+| | As a rule | Meanwhile |
+|---|---|---|
+| A node counts as silent after | 0.7 s | 2.3 s |
+| Hedges | From the budget, or from half of it if the task is in the background or under 0.25 s late | From half of it |
+| Asking the same node again, or dialling it again | Free | From the budget |
+| Rounds that a coordinator has out | 16 | 2, and one more for each second after it. Any other that loses its tasks queues again, and keeps what it has read. |
+| Stand-ins, `cut_off` | As below | None |
+
+A node keeps up to 32 idle links for five minutes, and closes any others after 30 s. On Linux, a connection whose packets go unacknowledged for 5 s is closed, so none stays stuck after a cut.
+
+### What a client should do
+
+| It gets | It should | The command line and the Python client |
+|---|---|---|
+| 1.5 s of silence, a broken stream, or a transient error | Resume on another coordinator. Once it has tried all, pause, and wait longer for each. | Pause for 0.2 s, doubling up to 2 s, and lengthened at random by as much again. Only progress resets that. They give up after a minute with no word. |
+| 429 | Try the others, then wait for `Retry-After`, and give up soon. | Go round the coordinators three times. |

@@ -100,3 +100,29 @@ holes, and searched apart. The same would serve a side file that must be patched
 One check by a model that did not write this, on a release build. The table had 34 million rows in 3,000 lanes of very uneven size, with a long-tailed value, and was dealt once at its load.
 After eight askings, a mean by lane ran to `"until": 0.05, "largest": 500` with 150 seeds. The intervals at the stop held 96.3% of the time in lanes 1 to 20, 96.8% up to 100, 97.8% up to 500 and 99.8% beyond.
 The worst single lane held in 139 of 150. It is one query on one deal, and no substitute for the coverage table.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Orders by value
+
+A question about the largest lanes, or about one customer, wants a few rows of every page. So a worker keeps a dealt table's columns once more, ordered by a column that
+three queries have searched. Each value's rows then lie together, and are read with no search.
+
+```
+> EXPLAIN ANALYZE SELECT e.lane_id, AVG(e.revenue - q.cost) FROM shipment_events e JOIN carrier_quotes q ...
+e: 3038894 rows read from 262 segments, 2808678 passed its filters (92.42%), 2819588 found by value
+```
+
+| | |
+|---|---|
+| What it serves | [Focused rounds](../docs/architecture.md#variations), and a filter with `=` or an `IN` list of up to 1,024 values, on the way to exact too. With `largest`, up to 1,024 groups are each read at their own rate. |
+| When it is of no use | Where a round reaches only a few pages of each segment, as it does among billions of rows. Those are searched, which is quicker, and no order is made for them. |
+| Which columns | Integers, dates and short texts that have 32 values or more in a segment, and two rows for each. They may be the table's own, or a partner's that lie in [side files](../docs/side-files.md). |
+| When it is made | In the background, a segment at a time, until a second after the worker's last task of a dealt table. No query or write waits for it. |
+| What it takes | As much as the dealt columns that those queries read, and two or three bytes a row for its index. Orders are made only while all side files stay within three quarters of [their budget](../docs/side-files.md#what-they-take). They do not give way to other files while they are in use. `SHOW PROJECTIONS` counts them with the dealt table. |
+| What changes it | Nothing but its segment's end, or a day with no use. Deleted rows are skipped, and a new segment is searched until it has its own. So is a segment whose partner's side files must be patched. |
+
+The order is a stable sort of the dealt one, so **the sample, the intervals and the answer are the same with it as without**.
+No order is by a column of a partner that every worker keeps, and a shuffled join uses no order. [The journal](orders-by-value.md) has the figures, and what is to follow.

@@ -101,3 +101,32 @@ Thirty exploring questions take a mean of 0.18–0.20 core-s to exact against 0.
 build that grows with the driver, and no refresh. Of what it adds, about half is the gathers. The rest is decoding the key, and the inner join's filter, which turns ranges of rows into lists.
 
 The index lookup and its directory served the same tables with a build for each set of columns, and are gone. A semi-join or a computed key on such a table is a partitioned lookup.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### What a worker holds
+
+Each key of a partner has a *slot*, and each column that has been asked for is an array by slot, of one to eight bytes a value. A text is a code, so filters and
+groups look at each distinct text once. An integer key that counts upward is its own slot, even if a few keys lie far away. Any other key is hashed once for each row
+that is read, and its slot is kept in a *join index* of four bytes a row. A load, a correction or a compaction of the partner makes a new version of each array, which
+copies only the chunks of 4,096 slots that it changes. No change to a partner outdates a join index.
+
+All this is in memory, within a quarter of the worker's, and is made again after a restart. A build ends soon after the last query that waits for it. With a partner of 7.5 million rows, on four cores
+(`cargo run --release --example costs`):
+
+| Key | First asking | A further column | After an `UPDATE` | A row, at first | A row, later |
+|---|---|---|---|---|---|
+| Counts upward | 0.1 s | 40 ms | 1 to 4 ms | 2.5 ns | 2.5 ns |
+| Sparse integers | 0.5 s | 40 ms | 1 to 4 ms | 55 ns | 5 ns |
+| Texts of 14 bytes | 0.9 s | 40 ms | 1 to 4 ms | 130 ns | 5 ns |
+
+A stored column costs 0.6 ns a row there. Those rows join keys of about their own time; rows that join any key at random cost 3 ns more.
+A new text in a column that has millions of them copies 16 bytes for each.
+
+Once four queries have read a joined column, the worker [keeps its codes in the order of each segment's rows](codes-by-row.md), in up to a sixteenth of its memory.
+The column then costs less than a stored one. The codes are made in the background: at once for a partner of over 100,000 rows, and otherwise once a segment's rows have all been gathered.
+A large partner's codes that outgrow that room are packed into nameless files in the worker's folder, of up to a quarter of its memory in all.
+Those are read only while the kernel keeps them in memory, leave the disk's reserve alone, and end with the process.
+The codes outlast a correction of the partner: a scan finds the rows that have a changed key, and gathers only those. A column's codes are made again once one row in 256 of a segment is among them.

@@ -74,3 +74,18 @@ It reads partners' columns as any recipe does, and keeps an online query's prior
 - A percentile of values that seldom repeat keeps 8 bytes a row, and one group's must fit on a node. To bound that, the second pass
   could keep only the values inside the last interval, and count the rest. Its selection can be cancelled after each million values.
 - A distinct count of texts by a few groups takes 2.7 times DuckDB's CPU. With too many pairs it has no estimates, and runs at the exact-only path's low priority.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Percentiles and distinct counts
+
+These come here only if their values would take over 512 MB [in the first pass](../docs/sql.md#what-is-estimated), or under a join that multiplies rows.
+Both keep the values of each group, and send them to the worker that finishes it. All the percentiles of one value share one
+list, of 8 bytes a row, or 16 for a decimal of over 18 digits. Values that repeat often are counted instead. Groups can spill,
+and if one group's values do not fit, they are sorted on disk. Under `DISTINCT` or grouping sets, a percentile's must fit on a node.
+
+`COUNT(DISTINCT)` appends a group's values to a buffer, and removes the repeats whenever that has grown two to four times.
+If it is the only distinct aggregate, and has no GROUP BY or reads a table of over 134 million rows, its values may become keys of a
+grouping instead, which spreads them over the workers. [The journal](percentiles-and-distinct-counts.md) has the costs.

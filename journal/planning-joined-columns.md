@@ -75,3 +75,35 @@ Counting the shipments with no join at all took 2.2 to 3.0, so most of what is l
 TPC-H's q9 became nearly three times dearer. It filters parts by `LIKE`, and their names are too many for a task to keep verdicts on, so the pattern was tried for every line item.
 Such a partner now stays a step. At scale 2, warm, q9 took 2.2 to 2.5 core-s before, and 0.8 to 1.0 after, on a build at `opt-level` 1. With no joined columns at all it takes 0.4 to 0.5.
 Verdicts that a worker's tasks share would serve other filters too, and were not built.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Joined columns
+
+```
+> EXPLAIN SELECT t.equipment, AVG(e.revenue - q.cost) FROM shipment_events e JOIN carrier_quotes q USING (quote_id) JOIN tariffs t ...
+sample shipment_events e: 96 of 160 segments, 11963041 rows
+  join on e.quote_id = q.quote_id (joined columns: carrier_quotes q is kept on each worker, and read through a join index)
+  join on q.tariff_id = t.tariff_id (joined columns: tariffs t is kept on each worker, and read through a join index)
+  keep a range of e.event_time
+  keep q.kind = Utf8View("spot")
+```
+
+Such a join is not a step. The planner *widens* the table by the columns that the query needs of its partners, and filters, groups, focus and
+outliers treat those as stored ones. Nothing has to be declared or built beforehand, and it holds under `--layout fixed` too. The bounds of a joined
+column are those of its table at the query's snapshot, so a value that is raised, or a partner that comes late, is in the next query's intervals.
+
+| A join is read so if | |
+|---|---|
+| It equates stored columns | One or several, of any type but floats. Chains are followed, from any table of the query. |
+| It is an inner, left, semi or anti join | `IN`, `EXISTS` and `NOT EXISTS` are of one table. Their other conditions, and those in a left join's `ON`, cannot fail. A left join that has such conditions is read only by groups and aggregates. |
+| The partner's key seems unique | A `PRIMARY KEY` proves it. Otherwise the statistics must allow it, and the workers find out for certain. |
+| The partner fits every worker | Up to 64 million rows, and 1 GiB of the needed columns. The whole table has up to 1 GiB, or up to 8 if each worker has as much of the cluster's largest. It has no more than 16 times the rows of the table that it widens, which may so be the smaller. A partner that is too large is [stored in side files](../docs/side-files.md), where it can be. |
+| It is not searched by a pattern | A partner that `LIKE` filters by a text of over 262,144 values is a step, if it has a sixteenth of the rows or fewer. Each text is then tested once, and not for every row that joins it. |
+| It is not aligned | An aligned join needs no copy of the partner, so it is kept. Its sides can still be widened by their own partners. |
+
+If the key repeats after all, the workers say so before any estimate, and the query is planned again with that join in another shape. Its coordinator remembers
+that until rows of the partner are corrected, or for 32 loads. A worker that has no room for a query's joined columns, in a sixth of its memory, has the query planned again with none of its joins as columns.
+`"without": ["joined_columns"]` asks for that.

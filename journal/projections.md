@@ -55,3 +55,58 @@ At 200 million events on a busy host, alternately, in core-s:
 | `23dc15f`: narrow sums, lookups in two passes, no seeking | 0.47, 0.52 | 1.8, 2.3 | 0.18, 0.20 |
 
 I guessed that frames of 16,000 rows were pushing the groups out of the cache. Frames of 8,000 and 4,000 cost the same, and those of 2,000 more.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### What a copy holds
+
+| | |
+|---|---|
+| Columns of the table | Only those that its queries read. |
+| Columns of its *partners* | A partner is the one row, if there is any, that a row joins in another table. That join is made once, by the build. Chains of such joins are followed. The cluster's own projections leave out the joins that are read as columns anyway. |
+| A shard key, or none | With none, rows are dealt at random, so a slice is a simple random sample. Two large tables that join many to many are both sharded by the key, if its values have few rows. |
+| Or all the columns of a large partner | Sharded by the key that it is joined on, this is the index by which it gets [side files](../docs/side-files.md). |
+| A column to cluster by | Its segments are cut by ranges of that column, so a filter on it rules most of them out. The cluster makes a copy for that alone only if the filters keep at most a quarter of the column's range. |
+
+A query may use any of the joins that a projection has made, as inner or left joins, and go on to join other tables in the usual [ways](../docs/joins.md).
+The planner plans the query with and without each projection that fits, and takes the cheapest. To have one query read the tables themselves, put `"without": ["projections"]` in [its HTTP request](http.md). That changes its time and its estimates, but not its exact answer, and drops no projection.
+
+### Steering it
+
+| | |
+|---|---|
+| `--layout auto` | The default. With `fixed`, the cluster makes none by itself. Also `BALLPARK_LAYOUT`. |
+| `--projection-budget 100` | The disk that they may take together, in percent of what the tables do. Those whose queries cost most come first. One whose queries are being asked gives way only to one that is worth twice as much. One that keeps outgrowing the budget waits before it is made again, from 5 minutes to 4 hours. |
+| `--replicated-rows 64000000` | A larger partner is not kept on every worker, but in [side files](../docs/side-files.md). They count toward the budget, and SHOW PROJECTIONS lists them. |
+| `--unused-seconds 604800` | One that the cluster made is dropped once no query has read it for so long. |
+
+An admin can make one, which the cluster then never drops:
+
+```sql
+CREATE PROJECTION priced WITH (cluster_by = at) AS     -- or shard_key, or both
+SELECT e.at, e.lane_id, e.revenue, q.cost FROM events e LEFT JOIN quotes q ON q.id = e.quote_id;
+
+DROP PROJECTION priced;
+```
+
+It lists stored columns, has no WHERE, and left-joins on equal columns that are unique in the joined table.
+
+A build is quickest where each joined table is sharded by a key of its join: rows then [look their partners up](joining-a-projection-by-lookups.md). Otherwise both sides are shuffled.
+
+### How a copy stays right
+
+The catalog knows which segments of its sources a projection has yet to take in. While there is any, no query reads it. So a load is in
+every query from its acknowledgment, and a projection that is behind costs only time.
+
+| When | Then |
+|---|---|
+| A small load comes | It brings the projection's new rows along, in the same entry of the catalog. It waits for them a second for each 25 million rows of the projection, from 4 s to a minute. Once one has waited in vain, or while a first build runs, loads leave the work to the background. If they come so fast that it still does not catch up, they wait again: for up to a minute, then four, and so on up to about an hour, and from then on for twice as long as the last refresh took. |
+| A large load comes, or one from an object store | Queries read the tables until the projection has taken it in. None waits. |
+| A partner comes after its rows | Rows that lack a partner lie in segments of their own, with their keys. Those that gain one are joined again. |
+| A partner's key turns out to repeat | The projection is emptied and marked unusable. The cluster makes another without that join. |
+| Rows of its table are deleted, by a condition on columns that it has | They are deleted from it in the same step. That covers a retention, and replacing a range of time. |
+| A source is corrected otherwise, or altered | It is built again from nothing. If the cluster made it, and it is emptied three times before any query has read it, it is dropped. It is tried again at once, and then after 5 minutes to 4 hours. |
+| A node fails during a build | A build goes in steps, each committed like a load. It loses one step. |
+| Every copy of a segment is lost | It is built again. A query that was reading it begins again on the tables. |

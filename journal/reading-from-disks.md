@@ -57,3 +57,40 @@ until large rows were drawn in the zones that they lie in. Those are read sooner
 The test of shared reads began all its queries at once, so none found a scan to join. The order is now fixed before the first round, and a test has queries arrive in mid-scan: 24 of its 32 answers were wrong before, and none after.
 
 The same runs found that a search for heavy keys kept the room of every row that it had dropped (`b81041c`).
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### What is read
+
+- **Only the blocks that a read needs, and short gaps between them.** The kernel's read-ahead is off, whatever the device's setting. A task lists
+  its rows first, and the missing blocks go to the disk together, in requests of up to 1 MiB (`storage/paging`).
+- **An estimate of a table with a shard key reads all over it**, and so fetches most blocks of its columns. One with no key, or one that is [dealt](../docs/projections.md#dealt-tables), is as a rule read by long ranges.
+- **Only the query's columns.** A row of 60 columns costs the same bytes as one of 8.
+- **A thread that waits for the disk lends its core** to the next task (`scheduler/pool`).
+- **Analysts go first.** While one waits for the disk, a run to exact sends a request only every 40 ms.
+- **What was wanted twice is kept longest.** Runs to exact, compactions and loads do not count, and scrubbing and copying leave nothing behind.
+
+### Shared reads
+
+Once most workers have read more from their disks in five minutes than their `--memory`, a partition's tasks stay with one holder, unless it is slow or silent.
+Queries then find there what others have read, and the other copy is read cold. A coordinator's `--share-reads true` or `false` overrides the workers.
+
+That is all that queries share. Each one's sample is independent of every other's, so asking again is a fresh check, and a small cache holds little of it.
+
+### What the disks can bear
+
+A cold partition of 32 million rows costs a query of two or three columns this much (`tests/bench_cold.py --events 64e6 --at-random --shared --share 0.01 --cluster "--workers 1 --copies 1 --partitions 2"`).
+The last two columns are arithmetic, for 200 analysts on 40 billion events and 400 disks, if nothing were in memory.
+
+| | Requests | MiB | Requests a second, each disk | MiB a second |
+|---|---|---|---|---|
+| A sample of 1% | 310 to 380 | 8 | 5,800 | 140 |
+| To exact | 1,400 to 2,400 | 75 to 93 | 3,900 | 170 |
+
+Requests are the limit, since a sample touches every column of every segment. A disk of 3,000 a second can serve 30% of those, so the columns that analysts read may be **at most 1.4 times the memory** that is left for them.
+Queries of more columns bear less. That ratio has not been tried under load.
+
+With the quotes in side files (`--side-files --share 0.002` in place of `--at-random`), the headline's run to exact takes 1,300 requests and 155 MiB of such a partition, or 320 MiB a second of each disk.
+A sample of 9% takes 3,300 requests and 130 MiB. So even if requests were free, disks of 250 MiB a second would bear a ratio of about 2 under that query.

@@ -39,3 +39,16 @@ The first 2,000 schedules passed at once, which proved little. So ten bugs were 
 | The load's id is left out of the commit | 0 |
 
 With none planted, 100,000 schedules found one real fault (see `bugs-loading.md`). After its fix all 100,000 pass.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+**Disk space** that [earlier versions](../docs/versions.md#how-far-back) of tables need comes back after a day, or sooner if a disk is nearly full. That holds for a `DROP TABLE` too.
+None comes back in less than 15 to 17 minutes: `BALLPARK_HISTORY_SECONDS`, and up to an
+eighth more. Until then the old snapshot can be read, and a query's resume token works. A query, an export or a backup that is running keeps its snapshot
+for longer, and for as long again after it was last seen; its token works for up to 10,000 more changes. No wall clock is trusted for this, so a
+coordinator that restarts counts only the time that the catalog's log shows to have passed: on a quiet cluster, the wait may begin again.
+What a paused or unreachable coordinator was reading or had yet to commit is kept for up to a day, unless it is retired or a disk is down to its reserve.
+One that takes over upkeep watches a file for a minute before it removes it. A worker's cache holds up to 4 GiB more.
+A dropped table leaves it when its files leave the disks. It may be emptied at any time.

@@ -93,3 +93,17 @@ in the same way. Two paced cases were added, with thousands of groups and with l
   one in short strides. A variance over rows, where rows are units, needs no slots. It has to pass the coverage table first.
 - The first query with a new set of summed columns still reads their outliers in every segment. So does the first after a partner has changed,
   if it sums a joined column that has outliers.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+Where the engine sizes the rounds, a table of over four million rows has its slices in **runs** of up to 32 neighbours, or 256 where partitions are many. Runs are
+drawn two at a time, and every slice still has the chance `p`. Pairs are then tallied in
+**strides** of 1, 1, 2, 4, … pairs, and each stride is one pair in [the variance](../docs/estimator.md#2-the-total-and-its-variance-moments). Only ranges lie side by side in a run: scattered units keep an order of their own.
+
+A long stride is made of whole runs, and the short ones share the first two. Their rows were shuffled, so neighbouring strides are as unrelated as any.
+A small sample of a large table is therefore two ranges of each segment.
+
+A stored shuffle is the same for every query, so it fixes the totals of the runs. Those of `K` runs vary as their rows say, give or take `√(2 / K)`, and one partition may hold all of a group.
+So a partition with fewer than 256 runs, or slices where there are no runs, is cut into **sectors** that have so many between them. Each sector is drawn in an order of its own.

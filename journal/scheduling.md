@@ -145,3 +145,17 @@ hung up, the 301 processes used 0.17 cores, from 9.4; idle they used 0.06.
 
 Partitions that share no holder cannot be packed, so at this size nearly every partition is a task of its own
 in every round, however little it reads.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Among other queries
+
+Queries that are not yet usable are *urgent*. They go oldest first, but a user with few queries waiting goes ahead of one with many (`scheduler/fairness`). The rest run in the *background*, on threads that
+yield to urgent ones (`scheduler/pool`). One that is 10 s old and has starved for 3 s on a saturated cluster takes a turn ahead of all (`scheduler/scatter/reserve`).
+A task or an exact-only query that runs for long stops standing in the way of other users. A resumed query keeps its age, which no wall clock decides.
+On a busy cluster, the small rounds of `max_step` are [read several at a time](small-rounds-and-backlogs.md).
+
+A plan shares what earlier ones worked out about each partition, and a task names a long list of segments by its digest. So a query costs its coordinator
+in proportion to the partitions, and [hardly to their segments](a-catalog-of-productions-size.md) (`catalog/partition`, `query/task/digests`).

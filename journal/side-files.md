@@ -121,3 +121,74 @@ first minute. All 13 exact answers that were judged were right. That is one run 
 - A patched text has no codes.
 - A table whose shard key is not unique still gets a projection to deal its rows, which a correction still empties.
 - Nothing here has run on more than one machine, or with a partner that really was too large.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Which joins
+
+| | |
+|---|---|
+| The partner is too large to be kept on each worker | It has over 64 million rows, or `--replicated-rows`, or it is over [the limits in bytes](../docs/joins.md#joined-columns). On 16 workers or more, a million rows are too many if that is twice a worker's share of the other table. |
+| It is sharded by a key of the join | The key may be of any type but floats, and may have further columns. A partner that is sharded otherwise, or not at all, gets [a copy](../docs/projections.md#what-a-copy-holds) that is, after five askings. |
+| The other table is the query's largest, the partner aside | It has the keys itself. Small partners behind the large one are gathered through its stored keys. |
+| Nothing else is joined to the partner | But for such small partners. |
+| The layout is `auto` | With `--layout fixed`, a `--projection-budget` of 0 or `"without": ["projections"]`, the join is [a step](../docs/joins.md#shapes). So is any join that fails the tests above. |
+
+### How a segment is read
+
+One query reads each segment, and each column, in the best way that it allows. The sample, the intervals and the answer are the same in all three.
+
+| The segment has | Then |
+|---|---|
+| A side file, none of whose keys has changed | It is read as one of the table's own columns. |
+| A side file, some of whose keys may have changed | It is *patched* in the scan. Changed keys are sought once, and their values remembered. Once a sixteenth of a segment has been read, the rows that have them are listed, and the next scans look at no others. On a single key, a column that a small UPDATE has left as it was needs no patch. |
+| No side file | The keys of the rows that pass the table's own filters go to the holders of the partner's partitions, which *seek* them in their segments. That needs no index, so a load or a correction costs it nothing. |
+
+### While they are missing
+
+Seeking has every worker ask the holders of every partition. Three things keep that from growing as the square of the cluster.
+
+| | |
+|---|---|
+| Relays | Beyond 32 holders, a worker sends its keys to about √n *relays*, each for one range of the partner. A relay merges what its askers send, whatever queries they serve, and asks the range's few holders once. Where both tables are sharded by the key, each worker seeks in its own copies and nothing moves. |
+| Turns | On 16 workers or more, each coordinator has two urgent rounds that seek out at a time, and one in the background. Other such queries wait at the coordinator, where they send updates and can be cancelled. Queries of other columns pass them. The metric `ballpark_seeking_stages_total` counts those rounds. |
+| Passes | A worker lays out up to 2 million rows by one exchange, for all the wanted columns, within a thirty-second of its memory. It has two passes under way, so that one computes while the other waits. Those threads give way to no query. The holders of a segment agree on which of them does it. |
+
+### How it stays right
+
+| When | Then |
+|---|---|
+| The partner is loaded into, or corrected | The next query learns the changed keys from a coordinator, which reads them from the catalog's history. Idle workers ask every 10 s. No file is touched. |
+| One row in a hundred of a segment has a changed key | Its files are made again, and only the changed keys are sought. So is a patched file that is an hour old, when it is next read. |
+| The table gets a small load | One of its holders [reads it](../docs/architecture.md#small-loads), seeks its keys and lays it out. |
+| Segments are merged, folded into the partitions or purged | A holder makes the new segments' files from the old ones, before the change commits. It does so for joins that it has read in the last ten minutes. |
+| One change has over 2 million rows, or over 65,536 with neighbouring keys | Only the range of its keys is noted. Segments with keys in that range are sought until they are laid out again. |
+| A worker was away for longer than `--history-seconds`, and the partner changed meanwhile | It lays out again. After a shorter absence it keeps its files. |
+| A value is raised past its old range, or a partner comes late | Bounds and [sizes](../docs/estimator.md) come from the partner at the query's snapshot, and never from a side file. |
+| A key turns out to repeat | Holders check each version of the partner, reading only what is new, before any estimate. The query is planned again, with that join as a step. |
+| A holder is slow or lost | Another is asked, after 150 ms if an analyst is waiting and most other holders have answered. A relay has three times as long, and a pass waits twice as long. One that has lost so is asked last for 20 s. |
+| A side file is damaged | It fails its checksums, and is removed and made again. |
+
+### What they take
+
+Side files lie in `side/` in the worker's folder. They are a cache: they are not synced or backed up, and may be removed while the worker is stopped.
+
+- They share [`--projection-budget`](../docs/projections.md#steering-it) with projections, which come first, and leave the disk's reserve alone. Once it is spent, only a file that has been unread for an hour gives way.
+- A worker begins with the segments that have cost its queries most for each row. Files that are merely out of date are made again in the background, a segment at a time.
+- It lays out while queries that read side files or dealt tables keep coming, and to the end if the last of them was not cancelled. After a cancel it pauses within a second, until the next such query.
+- It sends each new file to the segment's other holders. One that stays away for 5 minutes fetches them, when a query first asks it.
+- A worker that is given a segment by repair or rebalancing, or as a stand-in, fetches its side files and dealt columns too. If its own log of the partner's changes begins after a file was made, it makes that file again.
+- When a table comes to be [dealt](../docs/projections.md#dealt-tables), its side files are put in the new order where they lie. Queries read the old ones meanwhile, so nothing is sought again.
+- A file goes within a minute of its segment, and after a day in which it was not read. So a value that was deleted from the partner leaves the side files within about 25 hours.
+
+### Limits
+
+- A sum of a partner's column that has outliers has those listed, and the table's key column is searched for them. The list is sent to every worker again after a large load into the partner, a compaction of its partitions, or a write that widens the column's ordinary span. The search is repeated then, and when a small write brings a new outlier or raises one to a higher class. That work grows with the tables.
+- Until a segment is laid out, its rows cost three to six times what they would in a warm partitioned lookup.
+- A partner's copy takes in loads and deletions, but an UPDATE of that partner has the copy and its side files made again. The join is a step meanwhile.
+- A patched text column is read as texts, and not as codes.
+- Dropping or retyping one of the partner's columns has all its side files made again.
+
+The journal has the designs that lost and the figures, for [side files](side-files.md) and for [laying them out](laying-out-by-one-shuffle.md).

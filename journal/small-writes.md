@@ -85,3 +85,17 @@ The least that a load of 2,000 events can cost is its build, three copies, and o
 - Each worker still asks a coordinator for the changed keys, and fetches the partner's small loads. Both grow as the workers.
 - A query that groups by the shard key and has a stored edge still has every reader lay out each small load.
 - Nothing here has been run on separate machines.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### Small loads
+
+A load of up to 262,144 rows, or an UPDATE's few new rows, is one segment that belongs to no partition. A table with no time column may have 4,096 rows for each partition, if that is more. The table's name decides which partition's holders keep it.
+
+| The table is | Its small loads are |
+|---|---|
+| The driver | One more stratum, which that partition's reader samples by itself (`execute/small_loads`). No other worker fetches them. |
+| The driver, where a key's rows must be together: in an aligned or shuffled join, or groups by the shard key | Fetched by every reader, which takes its own partition's rows. So are those of a table that is mostly small loads, unless it has a stored edge. |
+| Looked up, or a partner | Fetched by every worker. Each is sent only the difference in the table's list of segments (`query/task/digests`), and works out the new outliers itself (`execute/partitioned/recent`). |

@@ -42,3 +42,20 @@ So does such a file with no UUID in its name, if its table's log is closed to th
 
 **Tests.** tests/defects/test_lake_tables.py has every layout that the search was built for, and the five that it missed. The footers of Iceberg's and Hudi's Java
 writers are imitated there, since neither was run.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### The files of a table
+
+The files of a Delta, Iceberg or Hudi table may hold rows that it has deleted, so they are refused as plain files. `--format parquet` takes them as they are.
+A file counts as a table's if:
+
+- its footer says so, or it has both a UUID in its name and Iceberg's field ids or Hudi's columns, wherever it lies;
+- a folder above it has a `_delta_log`, a `.hoodie`, or a `metadata` with Iceberg's files; or
+- it has a UUID in its name, and the store refuses to say whether the folder above its partitions has a `_delta_log`.
+
+No other folder is searched. So a plain file that a table has adopted from outside its folder still loads as a plain file.
+
+In a folder that Spark's streaming sink writes, or a partition of it, the files that its `_spark_metadata` does not list are left out. `--format` takes them all.

@@ -63,3 +63,19 @@ and these tables have a sixth of production's columns. In the burst, the last fi
 
 **What still grows.** A window that keeps another set of segments than the last 40 did costs a pass over them, and so does the first query after a partition has changed.
 So do an exact-only query, `ballpark status`, each second of upkeep, and a coordinator's start.
+
+## The rules in force
+
+These details were taken over from the manual, and are later than the text above.
+
+### A slow coordinator
+
+A client that hears nothing moves on, and its query is begun again. So a coordinator keeps talking however slow it is, and does nothing twice for having been late.
+
+| | |
+|---|---|
+| Reading the catalog | One read at a time, which all queries share, and which goes on if they leave. |
+| An old snapshot | All are kept, sharing what they have in common. Nothing is replayed, and no query waits for a lock while the log is taken in. |
+| Planning | If a plan takes over 0.4 s, the first line is made from a plan for empty tables. `estimated` may then change in a later line. |
+| Compaction, repair and sweeping | On a thread of their own. |
+| Rounds | Sixteen rounds' worth of partitions are out at a time, the oldest query's first. A round that waits for a few slow workers counts as a quarter. |
