@@ -61,10 +61,10 @@ It is always `current`, and serves every column at once. No load, correction or 
 
 | A column of a segment | Is read |
 |---|---|
-| Has a [side file](../docs/side-files.md#what-they-take) in the dealt order | As fast as the table's own columns. |
+| Has a [side file](side-files.md#what-they-take) in the dealt order | As fast as the table's own columns. |
 | Has none | By gathering the same rows from the segment, at several times the cost. A partner's column is gathered from its side file in the stored order, if it has one. |
 
-One thread of each worker deals the segments that its tasks have gathered from, and [a cancel stops it](../docs/side-files.md#what-they-take) as it does laying out. A round deals a segment itself only if it reads an eighth of it, or for 65,536 rows in all.
+One thread of each worker deals the segments that its tasks have gathered from, and [a cancel stops it](side-files.md#what-they-take) as it does laying out. A round deals a segment itself only if it reads an eighth of it, or for 65,536 rows in all.
 
 The sample and the answer are the same either way. A query that needs whole keys, such as one that aggregates by the shard key first, reads the stored order.
 Rows stay in their partitions, so a key that fills one partition keeps its holders busier than the rest. If side files have spent the budget, the segments that lack them stay dear. Under `--layout fixed` there is no budget, so all of them do.

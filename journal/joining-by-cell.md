@@ -28,7 +28,7 @@ It shows on one host with 32 workers and `--shuffle-memory 96`, which is about a
 | Senders sum by cell, in an array of 32,768 slots that forgets | A hash fold paid only where it halved the rows. |
 | Owners sum unmarked left rows by key before joining | Pairs were listed for each row, and now are for each key. This holds for keys of any type. |
 | A usable join ends with a plain scan of its left side | Rows that are marked with their slice can hardly be merged, and every round but the last had them. The right side stays at its owners. |
-| A broadcast is priced as bytes times readers | [The rule](../docs/joins.md#how-a-shape-is-chosen). A side that is folded counts once for each partition, since only its readers merge it. |
+| A broadcast is priced as bytes times readers | [The rule](measuring-before-planning.md#how-a-shape-is-chosen). A side that is folded counts once for each partition, since only its readers merge it. |
 
 **Not built: one array of all cells at each sender.** A partition's month has about 140,000 passing rows over 600,000 cells, at 4 billion events and at 40 billion alike, since partitions grow with the data.
 By the lanes' Zipf law those fill 58,000 cells. So summing leaves 40% of the rows at best, and a whole array would cost more to clear and search than its rows do to add.

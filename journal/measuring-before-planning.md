@@ -42,7 +42,7 @@ These details were taken over from the manual, and are later than the text above
 |---|---|---|
 | aligned ripple | A co-located hash join. Both sides are read at the same keys, and no row moves. | is sharded by the join key, as the driver is |
 | hash lookup | A replicated table. Each worker fetches it once, and keeps its index for all queries. | has up to 8 million rows and 256 MB |
-| broadcast | A broadcast hash join. The side is filtered where it lies, and what is left goes to every worker, whose scan then drops the rows that cannot match. | has up to 300,000 rows left, and [the readers are few enough](../docs/joins.md#how-a-shape-is-chosen) |
+| broadcast | A broadcast hash join. The side is filtered where it lies, and what is left goes to every worker, whose scan then drops the rows that cannot match. | has up to 300,000 rows left, and [the readers are few enough](#how-a-shape-is-chosen) |
 | partitioned lookup | A hash join whose index is spread over the workers by key. The sample's keys go to their owners, and their partners come back. | stays large, with about one row for a key |
 | shuffled ripple | A repartitioned hash join of two samples. Only an inner join can do with a sample of its right side, so any other reads it whole. | stays large, with many rows for a key, or is too large to index |
 
@@ -72,4 +72,4 @@ The first query after a load pays to find the rows whose partners are heavy. Lat
 
 A partitioned lookup with no literal in it is kept for other queries, for each set of columns that is asked for. **A load into its table
 makes the next query build it again, whole**, and so does the loss of an owner, for that owner's ranges. An owner that is slow but answers is not hedged, and holds up every
-task that asks it. Where loads are frequent, [a projection](../docs/projections.md) is the remedy.
+task that asks it. Where loads are frequent, [a projection](../docs/layouts.md#projections) is the remedy.

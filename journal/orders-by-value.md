@@ -117,11 +117,11 @@ e: 3038894 rows read from 262 segments, 2808678 passed its filters (92.42%), 281
 
 | | |
 |---|---|
-| What it serves | [Focused rounds](../docs/architecture.md#variations), and a filter with `=` or an `IN` list of up to 1,024 values, on the way to exact too. With `largest`, up to 1,024 groups are each read at their own rate. |
+| What it serves | [Focused rounds](../docs/architecture.md#one-query), and a filter with `=` or an `IN` list of up to 1,024 values, on the way to exact too. With `largest`, up to 1,024 groups are each read at their own rate. |
 | When it is of no use | Where a round reaches only a few pages of each segment, as it does among billions of rows. Those are searched, which is quicker, and no order is made for them. |
-| Which columns | Integers, dates and short texts that have 32 values or more in a segment, and two rows for each. They may be the table's own, or a partner's that lie in [side files](../docs/side-files.md). |
+| Which columns | Integers, dates and short texts that have 32 values or more in a segment, and two rows for each. They may be the table's own, or a partner's that lie in [side files](../docs/layouts.md#side-files). |
 | When it is made | In the background, a segment at a time, until a second after the worker's last task of a dealt table. No query or write waits for it. |
-| What it takes | As much as the dealt columns that those queries read, and two or three bytes a row for its index. Orders are made only while all side files stay within three quarters of [their budget](../docs/side-files.md#what-they-take). They do not give way to other files while they are in use. `SHOW PROJECTIONS` counts them with the dealt table. |
+| What it takes | As much as the dealt columns that those queries read, and two or three bytes a row for its index. Orders are made only while all side files stay within three quarters of [their budget](side-files.md#what-they-take). They do not give way to other files while they are in use. `SHOW PROJECTIONS` counts them with the dealt table. |
 | What changes it | Nothing but its segment's end, or a day with no use. Deleted rows are skipped, and a new segment is searched until it has its own. So is a segment whose partner's side files must be patched. |
 
 The order is a stable sort of the dealt one, so **the sample, the intervals and the answer are the same with it as without**.

@@ -1,7 +1,7 @@
 # Partners as arrays by slot
 
 **The problem.** A many-to-one join was a step with an index of its own for each set of columns. Analysts seldom ask for the same set twice, any change to the
-partner had the index made again, and a joined row cost tens of nanoseconds even when it was warm. The planner now [widens](../docs/joins.md#joined-columns) a table
+partner had the index made again, and a joined row cost tens of nanoseconds even when it was warm. The planner now [widens](planning-joined-columns.md#joined-columns) a table
 by its partners' columns, and `crates/partners` has to provide them at about the cost of a stored column.
 
 **How it was measured.** `cargo run --release --example costs` has a partner of 7.5 million rows and as many joining rows, on four cores. Each segment's rows join a *band* of

@@ -105,9 +105,9 @@ rules for physical plans rewrites one: each step that needs an order or its keys
 
 ### Projections and joined columns
 
-Where all the joins below an aggregation can be [read as columns](../docs/joins.md#joined-columns) of one table, they give way to one scan, and no row moves for them.
+Where all the joins below an aggregation can be [read as columns](planning-joined-columns.md#joined-columns) of one table, they give way to one scan, and no row moves for them.
 That holds for the second pass of a percentile too. It does not for writes, for `"without": ["estimates"]`, or for a query that has given its estimates up.
 
 This path reads tables, and never their projections. But if an aggregation in the query could read one, the query runs as
-[a nested one](../docs/nested.md) with no estimates: its aggregations are read as blocks, and only the rest comes here. Such queries count
+[a nested one](nested-queries.md#the-rules-in-force) with no estimates: its aggregations are read as blocks, and only the rest comes here. Such queries count
 towards building projections too. One that only lists rows, or has a window over rows, gains nothing from them.

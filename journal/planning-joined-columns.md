@@ -100,7 +100,7 @@ column are those of its table at the query's snapshot, so a value that is raised
 | It equates stored columns | One or several, of any type but floats. Chains are followed, from any table of the query. |
 | It is an inner, left, semi or anti join | `IN`, `EXISTS` and `NOT EXISTS` are of one table. Their other conditions, and those in a left join's `ON`, cannot fail. A left join that has such conditions is read only by groups and aggregates. |
 | The partner's key seems unique | A `PRIMARY KEY` proves it. Otherwise the statistics must allow it, and the workers find out for certain. |
-| The partner fits every worker | Up to 64 million rows, and 1 GiB of the needed columns. The whole table has up to 1 GiB, or up to 8 if each worker has as much of the cluster's largest. It has no more than 16 times the rows of the table that it widens, which may so be the smaller. A partner that is too large is [stored in side files](../docs/side-files.md), where it can be. |
+| The partner fits every worker | Up to 64 million rows, and 1 GiB of the needed columns. The whole table has up to 1 GiB, or up to 8 if each worker has as much of the cluster's largest. It has no more than 16 times the rows of the table that it widens, which may so be the smaller. A partner that is too large is [stored in side files](../docs/layouts.md#side-files), where it can be. |
 | It is not searched by a pattern | A partner that `LIKE` filters by a text of over 262,144 values is a step, if it has a sixteenth of the rows or fewer. Each text is then tested once, and not for every row that joins it. |
 | It is not aligned | An aligned join needs no copy of the partner, so it is kept. Its sides can still be widened by their own partners. |
 

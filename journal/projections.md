@@ -67,11 +67,11 @@ These details were taken over from the manual, and are later than the text above
 | Columns of the table | Only those that its queries read. |
 | Columns of its *partners* | A partner is the one row, if there is any, that a row joins in another table. That join is made once, by the build. Chains of such joins are followed. The cluster's own projections leave out the joins that are read as columns anyway. |
 | A shard key, or none | With none, rows are dealt at random, so a slice is a simple random sample. Two large tables that join many to many are both sharded by the key, if its values have few rows. |
-| Or all the columns of a large partner | Sharded by the key that it is joined on, this is the index by which it gets [side files](../docs/side-files.md). |
+| Or all the columns of a large partner | Sharded by the key that it is joined on, this is the index by which it gets [side files](../docs/layouts.md#side-files). |
 | A column to cluster by | Its segments are cut by ranges of that column, so a filter on it rules most of them out. The cluster makes a copy for that alone only if the filters keep at most a quarter of the column's range. |
 
-A query may use any of the joins that a projection has made, as inner or left joins, and go on to join other tables in the usual [ways](../docs/joins.md).
-The planner plans the query with and without each projection that fits, and takes the cheapest. To have one query read the tables themselves, put `"without": ["projections"]` in [its HTTP request](http.md). That changes its time and its estimates, but not its exact answer, and drops no projection.
+A query may use any of the joins that a projection has made, as inner or left joins, and go on to join other tables in the usual [ways](../docs/layouts.md).
+The planner plans the query with and without each projection that fits, and takes the cheapest. To have one query read the tables themselves, put `"without": ["projections"]` in [its HTTP request](../docs/http.md). That changes its time and its estimates, but not its exact answer, and drops no projection.
 
 ### Steering it
 
@@ -79,7 +79,7 @@ The planner plans the query with and without each projection that fits, and take
 |---|---|
 | `--layout auto` | The default. With `fixed`, the cluster makes none by itself. Also `BALLPARK_LAYOUT`. |
 | `--projection-budget 100` | The disk that they may take together, in percent of what the tables do. Those whose queries cost most come first. One whose queries are being asked gives way only to one that is worth twice as much. One that keeps outgrowing the budget waits before it is made again, from 5 minutes to 4 hours. |
-| `--replicated-rows 64000000` | A larger partner is not kept on every worker, but in [side files](../docs/side-files.md). They count toward the budget, and SHOW PROJECTIONS lists them. |
+| `--replicated-rows 64000000` | A larger partner is not kept on every worker, but in [side files](../docs/layouts.md#side-files). They count toward the budget, and SHOW PROJECTIONS lists them. |
 | `--unused-seconds 604800` | One that the cluster made is dropped once no query has read it for so long. |
 
 An admin can make one, which the cluster then never drops:

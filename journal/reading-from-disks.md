@@ -66,7 +66,7 @@ These details were taken over from the manual, and are later than the text above
 
 - **Only the blocks that a read needs, and short gaps between them.** The kernel's read-ahead is off, whatever the device's setting. A task lists
   its rows first, and the missing blocks go to the disk together, in requests of up to 1 MiB (`storage/paging`).
-- **An estimate of a table with a shard key reads all over it**, and so fetches most blocks of its columns. One with no key, or one that is [dealt](../docs/projections.md#dealt-tables), is as a rule read by long ranges.
+- **An estimate of a table with a shard key reads all over it**, and so fetches most blocks of its columns. One with no key, or one that is [dealt](../docs/layouts.md#dealt-tables), is as a rule read by long ranges.
 - **Only the query's columns.** A row of 60 columns costs the same bytes as one of 8.
 - **A thread that waits for the disk lends its core** to the next task (`scheduler/pool`).
 - **Analysts go first.** While one waits for the disk, a run to exact sends a request only every 40 ms.

@@ -9,7 +9,7 @@ At the size that Ballpark is meant for, the quotes are 3 billion rows and a work
 
 ## The design
 
-Each worker stores the partner's columns beside its own segments, a file for each segment and column. [The manual](../docs/side-files.md) says how they
+Each worker stores the partner's columns beside its own segments, a file for each segment and column. [The manual](../docs/layouts.md#side-files) says how they
 behave. Five choices were made on the way.
 
 ### A segment without side files seeks its keys
@@ -130,11 +130,11 @@ These details were taken over from the manual, and are later than the text above
 
 | | |
 |---|---|
-| The partner is too large to be kept on each worker | It has over 64 million rows, or `--replicated-rows`, or it is over [the limits in bytes](../docs/joins.md#joined-columns). On 16 workers or more, a million rows are too many if that is twice a worker's share of the other table. |
-| It is sharded by a key of the join | The key may be of any type but floats, and may have further columns. A partner that is sharded otherwise, or not at all, gets [a copy](../docs/projections.md#what-a-copy-holds) that is, after five askings. |
+| The partner is too large to be kept on each worker | It has over 64 million rows, or `--replicated-rows`, or it is over [the limits in bytes](planning-joined-columns.md#joined-columns). On 16 workers or more, a million rows are too many if that is twice a worker's share of the other table. |
+| It is sharded by a key of the join | The key may be of any type but floats, and may have further columns. A partner that is sharded otherwise, or not at all, gets [a copy](projections.md#what-a-copy-holds) that is, after five askings. |
 | The other table is the query's largest, the partner aside | It has the keys itself. Small partners behind the large one are gathered through its stored keys. |
 | Nothing else is joined to the partner | But for such small partners. |
-| The layout is `auto` | With `--layout fixed`, a `--projection-budget` of 0 or `"without": ["projections"]`, the join is [a step](../docs/joins.md#shapes). So is any join that fails the tests above. |
+| The layout is `auto` | With `--layout fixed`, a `--projection-budget` of 0 or `"without": ["projections"]`, the join is [a step](measuring-before-planning.md#shapes). So is any join that fails the tests above. |
 
 ### How a segment is read
 
@@ -162,7 +162,7 @@ Seeking has every worker ask the holders of every partition. Three things keep t
 |---|---|
 | The partner is loaded into, or corrected | The next query learns the changed keys from a coordinator, which reads them from the catalog's history. Idle workers ask every 10 s. No file is touched. |
 | One row in a hundred of a segment has a changed key | Its files are made again, and only the changed keys are sought. So is a patched file that is an hour old, when it is next read. |
-| The table gets a small load | One of its holders [reads it](../docs/architecture.md#small-loads), seeks its keys and lays it out. |
+| The table gets a small load | One of its holders [reads it](small-writes.md#small-loads), seeks its keys and lays it out. |
 | Segments are merged, folded into the partitions or purged | A holder makes the new segments' files from the old ones, before the change commits. It does so for joins that it has read in the last ten minutes. |
 | One change has over 2 million rows, or over 65,536 with neighbouring keys | Only the range of its keys is noted. Segments with keys in that range are sought until they are laid out again. |
 | A worker was away for longer than `--history-seconds`, and the partner changed meanwhile | It lays out again. After a shorter absence it keeps its files. |
@@ -175,12 +175,12 @@ Seeking has every worker ask the holders of every partition. Three things keep t
 
 Side files lie in `side/` in the worker's folder. They are a cache: they are not synced or backed up, and may be removed while the worker is stopped.
 
-- They share [`--projection-budget`](../docs/projections.md#steering-it) with projections, which come first, and leave the disk's reserve alone. Once it is spent, only a file that has been unread for an hour gives way.
+- They share [`--projection-budget`](../docs/layouts.md#steering-it) with projections, which come first, and leave the disk's reserve alone. Once it is spent, only a file that has been unread for an hour gives way.
 - A worker begins with the segments that have cost its queries most for each row. Files that are merely out of date are made again in the background, a segment at a time.
 - It lays out while queries that read side files or dealt tables keep coming, and to the end if the last of them was not cancelled. After a cancel it pauses within a second, until the next such query.
 - It sends each new file to the segment's other holders. One that stays away for 5 minutes fetches them, when a query first asks it.
 - A worker that is given a segment by repair or rebalancing, or as a stand-in, fetches its side files and dealt columns too. If its own log of the partner's changes begins after a file was made, it makes that file again.
-- When a table comes to be [dealt](../docs/projections.md#dealt-tables), its side files are put in the new order where they lie. Queries read the old ones meanwhile, so nothing is sought again.
+- When a table comes to be [dealt](../docs/layouts.md#dealt-tables), its side files are put in the new order where they lie. Queries read the old ones meanwhile, so nothing is sought again.
 - A file goes within a minute of its segment, and after a day in which it was not read. So a value that was deleted from the partner leaves the side files within about 25 hours.
 
 ### Limits

@@ -39,7 +39,7 @@ A link that was late also opened a second connection for its pulses, which doubl
 Pulses now share the first connection unless it is carrying much, and an asker keeps to one holder of each partition. That trial took 30 GB, and was not repeated.
 
 On 1,000 workers with three copies the first query took 43 s, and laying out ten minutes, with the machines 55% idle. Each segment waits for the slowest of 512 holders.
-So a worker lays out [several at once](../docs/side-files.md#what-they-take). One exchange for several segments would also save calls, and is not built.
+So a worker lays out [several at once](side-files.md#what-they-take). One exchange for several segments would also save calls, and is not built.
 
 ## One owner for a thousand askers
 

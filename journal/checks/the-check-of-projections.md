@@ -8,7 +8,7 @@ By someone who had not written them, from `e42ad0b` to `ca8d0ea`, on one host of
 | A load is in every later query | The same, through both coordinators, and the fault scenario | Held |
 | A token resumes | After its projection was dropped or rebuilt, and on the other layout | Held |
 | Intervals cover | Three cases of the coverage table, 300 runs each: 93.7% at the lowest. Four million sorted rows with late outliers in partners, a trickle and compaction, 100 or 200 runs each: one cell of 90%, and the rest 91% or more. | Within chance, for some 240 cells |
-| Grants | A reader who may not read the partner | No value. [The name and sizes](../../docs/projections.md#limits) show in `EXPLAIN`. |
+| Grants | A reader who may not read the partner | No value. [The name and sizes](../../docs/layouts.md#projections) show in `EXPLAIN`. |
 | A build survives any fault, and disk is given back | `make faults FAULTS=projections` | [See below](#under-faults) |
 
 ## Mended

@@ -266,7 +266,7 @@ That last check gave 25.8x at `1e9fc0c` and 28.4x at `f6af7db`. Lanes with small
 - **Promise 2 does not hold for every possible table.** [Each search has found some that misled it](../../docs/intervals.md#what-no-sample-can-see).
 - **The first lines of a resumed stream do not stand alone.** They have no rows, and repeat the token's fractions
   while the coordinator replays.
-- **An exact-only query [repeats some of its work](../../docs/exact-only.md#workers-and-losing-one) after a loss.** Its fractions count each row once.
+- **An exact-only query [repeats some of its work](../exact-work-across-a-loss.md#workers-and-losing-one) after a loss.** Its fractions count each row once.
   After two losses its coordinator also runs it alone, which no worker's failure stops, but the coordinator's does.
 - **A coordinator that starts without [a quorum of the catalog's mirrors](../../deploy/README.md#setting-up) waits for one**, unless another coordinator is serving. That takes two hosts down
   of up to four, or four of the seven replicas of a large cluster, which also stops its changes. Every partition may have
