@@ -4,11 +4,15 @@ A model that wrote none of the engine made this check. [The one before](the-chec
 
 ## Runs
 
-RUNS
+They are of the release build of `0e8b08cc`, with the new seed 417043. Each row is a first result. Other tests filled the rest of the host's 32 cores, and the load average is the host's.
+
+| Check | Cores | Load | Result |
+|---|---|---|---|
+| `coverage --faults --layout auto`, with the events sharded by their own key | 6, shared | 300 | Passes. The lowest of 18 entries is 95.8%, in 300 runs of 20 million events. An earlier start ended at once, since another run had locked its data. |
 
 ## What is promised, and what holds it
 
-The rules are those of [the fault suite's judge](../../tests/faults/judge). [The page of promises](../../docs/promises.md) has how each is seen from outside.
+The rules are those of [the fault suite's judge](../../tests/faults/judge). Its page has how each is seen from outside.
 The outside checker of promises judges 91 of the 186 that were listed at `a220714`, and so none of the newer ones.
 
 | Promise | Held by | Not held by anything here |
@@ -32,7 +36,7 @@ The outside checker of promises judges 91 of the 186 that were listed at `a22071
 
 ## Where the promises are weaker
 
-The page was compared with that of `6cc3c335`. **The brief's five read word for word as before, and the judge has lost no rule and no limit.** These say less:
+The page was compared with that of `6cc3c335`. **The brief's five say all that they did, and the judge has lost no rule and no limit.** The page was then rewritten, and compared again. These say less:
 
 | Promise | At `6cc3c335` | Now |
 |---|---|---|
@@ -64,12 +68,32 @@ Each was read beside its earlier form: that of `6cc3c335`, or of `07c3d5eb` wher
 | `test_RF06_an_expiry_that_an_undo_overtakes_*` | A table with no hold counts as not yet held, where it raised an error. | As strict. It waits for the same two days, and asserts the same rows. Only a passing state that it never meant to judge is let by. |
 | `changes_to_a_partner_are_patched_in_*` | 5% of the partner is deleted, and not 0.1%, before files must be made again. | Its answers are judged as before. **It is not as strict about when files are made again**, and could not be, since the rule is now 1%. Alone it passes any threshold up to 5%. `a_segment_is_much_changed_by_its_share_*` holds the threshold between 0.2% and 2%, so together they hold the rule closely enough. |
 
+### Tests that were changed so that they cannot fail by chance
+
+Other models changed these, and they were read here.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `masks::compaction_keeps_up_*` | Writers go on beyond their 60 statements until a compaction has raced with them. | As strict: the same kills, the race is still required, and DuckDB replays all that was made. |
+| `side_files::` | A layout is awaited for all four columns. Lists of files leave out a stand-in's. The test of outliers has one copy. | As strict. An empty list is refused, and the sweep still looks at every file. |
+| `Harness::coverage`, `hard_cases_cover` | What looks short is judged again, on ten or five times as many new seeds. | As strict, to within 3% of their power against an entry that covers 90% or less. The rule is the same. |
+| `random::must_cover` | Up to 240 seeds, and not 60 | As strict. Intervals that cover 70% pass 64.1% of the time for 63.8%, and those that cover 75% pass 81% for 79%. |
+| `assert_runs_cover` | The floor is that of the first sample. One within two standard errors of it is made larger. | As strict. An engine just under the floor passes less often than before. |
+| `held_at`, `keep_catalog`, H16, H31, OF06, `*_only_just_joined`, `*_that_is_stopping_*`, the garbling disk's `/readyz` | Each awaits what it took for granted. | As strict: the same faults and assertions. |
+| SG01 | That all workers are up is awaited. | As strict for its subject, with the same 25 s. One glance at a far worker's state is lost. |
+| `*_large_export_outlasts_*` | A request may take 30 s, and not 2. | As strict: the same 45 s of throttling, and the same rows. |
+| CA42 | It reads slowly for 45 s from its first row. | Stricter |
+| `check_under_damage` | It spares the disk's probe, and asks again if it found no file. | As strict. Every asking is judged, and one must have been damaged. |
+| The history's tests in `test_remnants.py` | They judge the first answer that is not said to lack rows. | As strict |
+| SC05 | After the disk is mended, an `INSERT` may still be refused for it. | **Looser in time**, which no document promises. Stricter in content: the rows are now counted. |
+
 ## What could fail by chance in `make test`
 
 The short scenarios and their judges were read for a way to fail on a sound engine.
 
 | Rule | Finding |
 |---|---|
-| `stragglers_bite` in `every_copy_slow` | **It could.** The three slow workers must have over 99.9% of what the heavy load adds to the disks, and the catalog's mirrors counted too. The kept record has 99.936%, with 3.4 kB to spare, so a mirror that wrote an earlier entry late would have failed it. It now weighs only segments, with the same limit. |
-| `intervals_cover` | A cell of under 100 runs is judged at a risk of one in 100,000. One of more is judged at three standard errors, which is one in 740 if it covers exactly 95%. |
+| `stragglers_bite` in `every_copy_slow` | **It could.** The three slow workers must have over 99.9% of what the heavy load adds to the disks, and the catalog's mirrors counted too. The kept record has 99.936%, with 3.4 kB to spare, so a mirror that wrote an earlier entry late would have failed it. A fresh run had 99.935%. It now weighs only segments, with the same limit, and had 100% in ten runs of ten at a load of 80 to 340. Another model found that as strict. |
+| `intervals_cover` | A cell of under 100 runs is judged at a risk of one in 100,000. One of more is judged at three standard errors. **That can fail by chance:** `ruler` in `brief` states one interval a run, which covers about 95%, and had 99 runs. From 100 on, twelve misses fail it, which is once in 230 for each of its entries. It is left as it is, since the only remedy found is a looser limit. |
+| The limits of time | In a quiet run, an idle node used 0.04 cores of the 0.1 allowed. Clients were served elsewhere within 2 s of the 3, and told of an outage within 1.5 s of the 3. The outage caught its slow query at 13%, where 90% would be too late. |
 | `test_judge.py` | It reads kept records, and has no clock and no unseeded draw. |

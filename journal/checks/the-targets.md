@@ -28,8 +28,8 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | All the outside defects pass but CA42 | **Missed** | [639 of 646](the-check-at-b78bbde8.md). Three tests expect the names of plans that are gone, and three ran out of time. |
 | The outside checker of promises is clean on a new seed | Met | [No violation of 28 rules](the-check-at-b78bbde8.md) |
 | `coverage --faults` passes in both layouts | Met | [96.2% and 95.8% at the least](the-promises-on-one-engine.md#runs-on-the-merge) |
-| `mix` at 100 million events: 27 times less CPU than DuckDB to usable | **Missed** | [26.4, once](the-first-growth-on-one-engine.md#targets) |
-| The same: 10 to exact | Met | 12.0 in that run |
+| `mix` at 100 million events: 27 times less CPU than DuckDB to usable | **Missed** | 26.2, 23.8 and 26.9 on this build. In turn with it, `07c3d5eb` had 26.2, 22.8 and 25.7. |
+| The same: 10 to exact | Met | 10.9, 11.2 and 11.5 in those runs |
 
 ## The main job at its real size
 
@@ -105,7 +105,7 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | No crate but `sql` has over 17,000 lines | Met | The largest is `execute`, with 16,700 in `src`, on this build. |
 | No circle of imports has over five files | **Missed** | [Each service's files are one circle](../services.md#what-is-left). |
 | The names are the field's | **Missed** | The same entry |
-| A manual of about 20,000 words | **Missed** | 61,500 |
+| A manual of about 20,000 words | **Missed** | 31,100 in `docs/`, from 56,300 |
 | Joins are taken out of projections, if nothing needs them | Not measured | [It is still open](../a-cold-cluster.md#wrong-guesses). |
 | The metastore is simulated from a seed | **Missed** | Not built |
 | A newcomer follows a query and an `UPDATE` without doubling back | **Missed** | [Two readers did double back](a-walk-through-the-architecture.md). The mended text has had none. |
@@ -121,6 +121,9 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | `make faults` whole, on a new seed | Not measured | |
 | `make coverage` | Not measured | [100 runs of each case](coverage-at-b78bbde8.md), before the sampler last changed |
 | TPC-H and TPC-DS equal DuckDB | Not measured | |
-| The last commit is timed against `6cc3c335`, `07c3d5eb` and `10e664c`, and loading, exact-only queries and TPC-H are at most a fifth dearer | Not measured | |
+| Loading is at most a fifth dearer than on `07c3d5eb` | Met | 21, 20 and 21 s on this build, for 28, 23 and 22 |
+| TPC-H, likewise | **Missed** | 0.98, 1.00 and 1.02 of DuckDB's CPU on this build, for 0.78, 0.75 and 0.77: 30% dearer |
+| Exact-only queries, likewise | Not measured | |
+| The last commit is timed against `6cc3c335` and `10e664c` | Not measured | |
 | It is measured beside DuckDB and ClickHouse, on the tables and already joined | Not measured | [From before the merge](the-final-figures.md#beside-duckdb-and-clickhouse) |
 | The README is followed in a fresh clone, and the wheel installed from outside | Not measured | |
