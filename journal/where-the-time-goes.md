@@ -8,6 +8,11 @@ The main job is 40 billion events on 400 machines, with 200 analysts, faults, sl
 One host cannot say, since it has neither the cores nor the disk. A tenth of the size, on 40 machines, is the rehearsal, and must have a p99 under 2 s. Each machine has as many rows in both.
 Only once that passes do we ask whether 400 machines load and lay out within the budget, and have a p99 under 5 s.
 
+Two more runs ask the following of `0e8b08cc`, in which a turn has a time limit and a load repeats its late work.
+
+1. On 40 machines: what is the tail made of now, and do acknowledged writes outlive power cuts of many machines at once?
+2. On 400 machines: do loading and laying out end within minutes, is the p99 under 5 s, is the exact backlog bounded, and does a cancel stop all work within 2 s?
+
 ## The answer
 
 **The rehearsal has not passed, so the analysts have still never run at full size.** The 400-machine rows are of an older build, which loaded its rows and did not finish laying them out.

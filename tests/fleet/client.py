@@ -27,6 +27,8 @@ HEADLINE = """SELECT e.lane_id, AVG(e.revenue - q.cost * (1 + t.fuel_rate) - t.f
     JOIN carrier_quotes q ON q.quote_id = e.quote_id JOIN tariffs t ON t.tariff_id = q.tariff_id
     WHERE e.event_time >= DATE '2025-06-{day:02}' GROUP BY e.lane_id"""
 SMALL_LOAD_ROWS = 2000
+# A small load is sent again under the same id for so long, since a power cut may take every coordinator at once.
+LOAD_PATIENCE_SECONDS = 120
 SLOW_SHARE = 0.05
 # The widest `until` that the engine takes.
 ROUGH = 0.25
@@ -161,7 +163,11 @@ class Client:
             rows = [f"{first - row},{first - row},0,1,{moment},{mark},20000,1500.00" for row in range(SMALL_LOAD_ROWS)]
             text = "\n".join(["event_id,quote_id,lane_id,customer_id,event_time,event_type,weight_lb,revenue", *rows])
             command = ["load", "shipment_events", "-", f"--load-id={mark}/{len(took)}"]
-            self.ballpark(*command, input=text, stdout=subprocess.DEVNULL, check=True)
+            while self.ballpark(*command, input=text, stdout=subprocess.DEVNULL).returncode:
+                if time.monotonic() > sent + LOAD_PATIENCE_SECONDS:
+                    sys.exit(f"load {len(took)} was never acknowledged")
+                print(f"{time.strftime('%X')} sending load {len(took)} again", flush=True)
+                time.sleep(0.5)
             took.append(time.monotonic() - sent)
             time.sleep(max(0, every - took[-1]))
         sql = f"SELECT COUNT(*) FROM shipment_events WHERE event_time >= DATE '2026-12-31' AND event_type = '{mark}'"
