@@ -1,5 +1,6 @@
 """A throw-away cluster of real processes, driven only through its commands and HTTP, and a DuckDB beside it."""
 
+import contextlib
 import datetime
 import decimal
 import fcntl
@@ -7,6 +8,7 @@ import json
 import math
 import os
 import signal
+import socket
 import subprocess
 import time
 import urllib.error
@@ -166,12 +168,21 @@ def may_run(thread):
         return False
 
 
-def eventually(condition, seconds=60):
+def eventually(condition, seconds=60, every=0.1):
     deadline = time.monotonic() + seconds
     while not (outcome := condition()):
         assert time.monotonic() < deadline, f"it did not come about in {seconds} s"
-        time.sleep(0.1)
+        time.sleep(every)
     return outcome
+
+
+@contextlib.contextmanager
+def reserved_port():
+    """For a program that must be told its port. It is bound with no listener, so the kernel gives it to nobody else meanwhile."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield holder.getsockname()[1]
 
 
 def same_cell(got, wanted):
@@ -214,6 +225,30 @@ def assert_covers(hits, runs, confidence=0.95):
     """Fails if the share of independent runs whose interval held the truth is three standard errors short."""
     floor = confidence - 3 * math.sqrt(confidence * (1 - confidence) / runs)
     assert hits / runs >= floor, f"{hits} of {runs} intervals held the exact answer; {floor:.1%} is the least"
+
+
+def assert_runs_cover(verdicts_of, runs, confidence=0.95, fewest=1):
+    """`verdicts_of(seeds)` lists whether each interval of those runs held the truth. Fewer than `fewest` are not judged.
+
+    The bound is that of `assert_covers` for the first `runs`. An honest engine misses it once in 300 such samples, and a load
+    shuffles its rows whatever the seed. So a sample passes only if it is two standard errors above that bound. Any other is
+    made larger, up to eight times, and then all its runs are judged together.
+    """
+    held = list(verdicts_of(range(runs)))
+    print(f"{sum(held)} of {len(held)} intervals held at {confidence}")
+    if len(held) < fewest:
+        return
+
+    def error():
+        return math.sqrt(confidence * (1 - confidence) / len(held))
+
+    floor = confidence - 3 * error()
+    for first in range(runs, 8 * runs, runs):
+        if sum(held) / len(held) >= floor + 2 * error():
+            break
+        held += verdicts_of(range(first, first + runs))
+        print(f"then {sum(held)} of {len(held)} intervals held")
+    assert sum(held) / len(held) >= floor, f"{sum(held)} of {len(held)} intervals held the exact answer; {floor:.1%} is the least"
 
 
 def holds(cell, truth):

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -24,10 +25,20 @@ def restored_copy(up, cluster, tmp_path):
     return other
 
 
+def is_whole(reply):
+    head, has_head, body = reply.partition(b"\r\n\r\n")
+    if b"transfer-encoding: chunked" in head.lower():
+        return (b"\r\n" + body).endswith(b"\r\n0\r\n\r\n")
+    length = re.search(rb"content-length: (\d+)", head.lower())
+    return bool(has_head) and len(body) >= int(length[1] if length else 0)
+
+
 @contextlib.contextmanager
 def held_at(step, cluster, *words, before=False):
     """Runs a command through a proxy, until it sends a request with `step` in its path. The reply, or with `before` the request
-    itself, is held until the event that this gives is set. The command is killed at the end."""
+    itself, is held until the event that this gives is set. The command is killed at the end.
+
+    A statement's reply begins before its commit, so the step is reached only once the reply is whole."""
     is_reached, may_go_on, port = threading.Event(), threading.Event(), int(cluster.urls[0].rsplit(":", 1)[1])
 
     def relay(source, sink, is_step, is_request):
@@ -35,7 +46,9 @@ def held_at(step, cluster, *words, before=False):
             while data := source.recv(65536):
                 if is_request and step in data[:200]:
                     is_step.set()
-                if is_request == before and is_step.is_set():
+                if is_request == before and is_step.is_set() and not may_go_on.is_set():
+                    while not (before or is_whole(data)) and (more := source.recv(65536)):
+                        data += more
                     is_reached.set()
                     may_go_on.wait()
                 sink.sendall(data)

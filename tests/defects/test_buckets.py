@@ -135,7 +135,8 @@ def test_a_large_export_outlasts_more_throttling_than_its_coordinator_would_wait
         return None
 
     bucket.fault = throttle
-    cluster.run("export", "large", "s3://lake/held-up.parquet")
+    # The mock may take longer than TIMEOUT to join so many parts.
+    cluster.run("export", "large", "s3://lake/held-up.parquet", env={"AWS_TIMEOUT": "30s"})
     exported = pq.read_table(io.BytesIO(bucket.get("held-up.parquet")))
     assert np.array_equal(np.sort(exported["n"]), np.sort(cluster.duckdb.sql("FROM large").fetchnumpy()["n"]))
 

@@ -21,7 +21,7 @@ from urllib.parse import urlsplit
 
 import psycopg
 import pytest
-from harness import BINARY, Refused, eventually
+from harness import BINARY, Refused, eventually, reserved_port
 from test_durability import count, count_or_none, data_dir, destroy, ids, keep_catalog, parquet, status
 from test_liveness import cut  # noqa: F401
 
@@ -583,15 +583,14 @@ def thief(cluster, *flags):
     shutil.copytree(mirror(cluster, "worker-0"), stolen / "data/catalog")
     for file in CREDENTIALS:
         shutil.copy(cluster.dir / "credentials" / file, stolen)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        clients = f"127.0.0.1:{free.getsockname()[1]}"
-    own = f"--name=thief --data-dir={stolen}/data --credentials={stolen} --listen=127.0.0.1:0 --clients={clients}"
-    with subprocess.Popen([BINARY, "coordinator", *own.split(), *flags], stdout=subprocess.PIPE) as process:
-        try:
-            assert process.stdout.read(1)
-            yield {"url": f"http://{clients}", "token": token}
-        finally:
-            process.kill()
+    with reserved_port() as port:
+        own = f"--name=thief --data-dir={stolen}/data --credentials={stolen} --listen=127.0.0.1:0 --clients=127.0.0.1:{port}"
+        with subprocess.Popen([BINARY, "coordinator", *own.split(), *flags], stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout.read(1)
+                yield {"url": f"http://127.0.0.1:{port}", "token": token}
+            finally:
+                process.kill()
 
 
 def test_a_workers_files_are_not_enough_to_be_a_coordinator(up):

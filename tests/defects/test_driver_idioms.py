@@ -216,8 +216,9 @@ def test_supersets_stop_cancels_a_query_of_its_own_token_through_any_coordinator
 def test_a_client_that_reads_slowly_and_steadily_gets_its_whole_answer(db):
     with socket.socket(fileno=os.dup(db.fileno())) as wire:
         wire.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10)
-    rows, slow_until = db.cursor().stream("SELECT id, lane FROM many"), time.monotonic() + 35
-    count = 0
+    rows = db.cursor().stream("SELECT id, lane FROM many")
+    # The coordinator's 30 s begin when the buffers on the way are full, which is some time after the first row.
+    count, slow_until = bool(next(rows)), time.monotonic() + 45
     while time.monotonic() < slow_until:
         count += bool(next(rows))
         time.sleep(0.05)

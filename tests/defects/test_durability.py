@@ -514,7 +514,17 @@ def test_D08_a_backup_of_a_wide_table_can_be_restored(up):
 def keep_catalog(cluster):
     """Copies the embedded catalog aside, once the workers have mirrored it. Returns a function that puts the copy back."""
     time.sleep(1.5)
-    shutil.copytree(cluster.dir / "catalog", cluster.folder / "kept")
+
+    def is_copied():
+        """An entry or a checkpoint may be written meanwhile, and the copy must be of one moment."""
+        before = set(cluster.dir.glob("catalog/*/*"))
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(cluster.dir / "catalog", cluster.folder / "kept")
+            if set(cluster.dir.glob("catalog/*/*")) == before:
+                return True
+        shutil.rmtree(cluster.folder / "kept")
+
+    eventually(is_copied)
 
     def put_back():
         shutil.rmtree(cluster.dir / "catalog")

@@ -200,7 +200,7 @@ def test_a_cancel_is_passed_on_to_a_coordinator_that_has_only_just_joined(up):
         wire = Wire(cluster)
         with wire.socket, wire.replies:
             wire.send(b"Q", ENDLESS.encode() + b"\0")
-            time.sleep(0.05)
+            eventually(lambda: "RECURSIVE" in cluster.log("coordinator-0"), every=0.005)
             wire.cancel()
             time.sleep(0.5)
             eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 5)

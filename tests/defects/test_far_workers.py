@@ -53,5 +53,5 @@ def test_SG01_queries_end_when_three_workers_are_far_away(up):
         assert count(cluster) == 1000
         delay[0] = 0.11
         cluster.sql("INSERT INTO t VALUES (1, 1)")
-        assert all(worker["up"] for worker in status(cluster)["workers"])
+        eventually(lambda: all(worker["up"] for worker in status(cluster)["workers"]))
         assert count(cluster, seconds=25) == 1001

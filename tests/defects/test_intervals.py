@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Refused, assert_covers, assert_same, eventually, holds
+from harness import Refused, assert_covers, assert_runs_cover, assert_same, eventually, holds
 
 SMALL = "--workers 2 --copies 1 --layout fixed --worker-flag=--memory=2000 --coordinator-flag=--memory=2000"
 # A table of under a million rows goes straight to its exact answer.
@@ -37,8 +37,10 @@ def stop(cluster, sql, **fields):
 
 
 def ask(cluster, sql, runs, moment=first_estimate, **fields):
+    """`runs` is their number, or their seeds."""
+    seeds = range(runs) if isinstance(runs, int) else runs
     with ThreadPoolExecutor(3) as pool:
-        updates = pool.map(lambda seed: moment(cluster, sql, **{"seed": seed, **fields}), range(runs))
+        updates = pool.map(lambda seed: moment(cluster, sql, **{"seed": seed, **fields}), seeds)
         return [update for update in updates if update]
 
 
@@ -51,11 +53,13 @@ def verdicts(cluster, updates, truth_sql):
     return [(key, holds(cell, truths[key])) for key, cell in stated]
 
 
-def assert_honest(cluster, sql, runs, truth_sql=None, **options):
+def assert_honest(cluster, sql, runs, truth_sql=None, fewest=10, **options):
     """To state next to no intervals is honest."""
-    held = [held for _, held in verdicts(cluster, ask(cluster, sql, runs, **options), truth_sql or sql)]
-    if len(held) >= 10:
-        assert_covers(sum(held), len(held))
+
+    def verdicts_of(seeds):
+        return [held for _, held in verdicts(cluster, ask(cluster, sql, seeds, **options), truth_sql or sql)]
+
+    assert_runs_cover(verdicts_of, runs, options.get("confidence", 0.95), fewest)
 
 
 def load_shipments(cluster):
@@ -530,9 +534,7 @@ def test_I12_a_loose_target_covers_at_a_low_confidence(up):
     cluster = up(SMALL)
     cluster.load("shipments", f"SELECT x - AVG(x) OVER () + 0.001 AS margin FROM (SELECT 100 * {uniform(1)} AS x {ROWS})")
     sql = "SELECT AVG(margin) FROM shipments"
-    held = [held for _, held in verdicts(cluster, ask(cluster, sql, 200, moment=stop, until=0.25, confidence=0.3), sql)]
-    if held:
-        assert_covers(sum(held), len(held), confidence=0.3)
+    assert_honest(cluster, sql, 200, fewest=1, moment=stop, until=0.25, confidence=0.3)
 
 
 def test_intervals_behind_a_gate_cover_at_a_low_confidence(up):
@@ -544,9 +546,7 @@ def test_intervals_behind_a_gate_cover_at_a_low_confidence(up):
     for value in ("NULLIF(AVG(x + 3), 0)", "1 / AVG(x + 1)", "1 / AVG(x + 2)", "1 / AVG(x + 6)", "LN(AVG(x + 2))"):
         for confidence in (0.3, 0.5):
             sql = f"SELECT lane, {value} FROM shipments GROUP BY lane"
-            held = [held for _, held in verdicts(cluster, ask(cluster, sql, 60, confidence=confidence), sql)]
-            if held:
-                assert_covers(sum(held), len(held), confidence)
+            assert_honest(cluster, sql, 60, fewest=1, confidence=confidence)
 
 
 def test_I13_other_filters_keep_a_divisor_from_zero(up):
@@ -761,9 +761,7 @@ def test_a_divisor_with_a_slack_covers_at_a_low_confidence(up, value):
     cluster = up(SMALL)
     load_means(cluster, 20)
     sql = f"SELECT lane, {value} FROM shipments GROUP BY lane"
-    held = [held for _, held in verdicts(cluster, ask(cluster, sql, 60, confidence=0.3), sql)]
-    if held:
-        assert_covers(sum(held), len(held), 0.3)
+    assert_honest(cluster, sql, 60, fewest=1, confidence=0.3)
 
 
 @pytest.mark.parametrize("value", ["1 / (MAX(mean) + 0.05)", "CASE WHEN MAX(mean) > -5.7 THEN MAX(mean) END"])

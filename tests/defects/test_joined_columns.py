@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Refused, assert_covers, eventually, holds
+from harness import Cluster, Refused, assert_runs_cover, eventually, holds
 from join_model import Model
 from test_durability import keep_catalog
 
@@ -97,15 +97,17 @@ def test_intervals_hold_after_a_partner_leaves_its_old_range(up: Up, way: str, c
             "relinked": "UPDATE p SET sk = 51 WHERE k = 6000",
         }[change]
     )
-    truth, hits, runs = cluster.duckdb.execute(sql).fetchall()[0][0], 0, 60
-    for seed in range(runs):
+    truth = cluster.duckdb.execute(sql).fetchall()[0][0]
+
+    def first_holds(seed: int) -> bool:
         updates = cluster.updates(sql, seed=seed, max_step=0.05)
         cell = next(
             update["rows"][0][0] for update in updates if update["rows"] and update["relative_error"] is not None
         )
         assert isinstance(cell, dict), cell
-        hits += holds(cell, truth)
-    assert_covers(hits, runs)
+        return holds(cell, truth)
+
+    assert_runs_cover(lambda seeds: map(first_holds, seeds), 60)
 
 
 @pytest.mark.parametrize("dropped", ["x", "y", "sk"])

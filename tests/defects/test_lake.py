@@ -32,7 +32,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from adbc_driver_flightsql import dbapi as flight_sql
-from harness import BINARY, Refused, eventually
+from harness import BINARY, Refused, eventually, reserved_port
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
@@ -137,10 +137,8 @@ def embedded(tmp_path, monkeypatch):
 
 @pytest.fixture(scope="module")
 def store_url():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        at = free.getsockname()[1]
-    command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(at)]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
+    command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port"]
+    with reserved_port() as at, subprocess.Popen([*command, str(at)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
         try:
             eventually(lambda: socket.socket().connect_ex(("127.0.0.1", at)) == 0)
             yield f"http://127.0.0.1:{at}"

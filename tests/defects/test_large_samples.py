@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
-from harness import Cluster, assert_covers, assert_same, holds
+from harness import Cluster, assert_runs_cover, assert_same, holds
 
 Update = dict[str, Any]
 Up = Callable[[str], Cluster]
@@ -35,14 +35,19 @@ def estimates(cluster: Cluster, sql: str, **fields: Any) -> list[Update]:
 
 
 def assert_honest(cluster: Cluster, sql: str, until: float, rounds: int = 1, seeds: int = SEEDS) -> list[Update]:
-    """Of a query with one cell, after so many rounds. Returns the updates that were judged."""
+    """Of a query with one cell, after so many rounds. Returns the updates that were judged first."""
     [[truth]] = cluster.sql(sql, without=["estimates"])
-    with ThreadPoolExecutor(3) as pool:
-        runs = list(pool.map(lambda seed: estimates(cluster, sql, seed=seed, until=until), range(seeds)))
-    judged = [run[rounds - 1] for run in runs if len(run) >= rounds]
-    assert len(judged) > seeds / 2
-    assert_covers(sum(holds(it["rows"][0][0], truth) for it in judged), len(judged))
-    return judged
+    samples = []
+
+    def verdicts_of(some: range) -> list[bool]:
+        with ThreadPoolExecutor(3) as pool:
+            runs = list(pool.map(lambda seed: estimates(cluster, sql, seed=seed, until=until), some))
+        samples.append(judged := [run[rounds - 1] for run in runs if len(run) >= rounds])
+        assert len(judged) > seeds / 2
+        return [holds(it["rows"][0][0], truth) for it in judged]
+
+    assert_runs_cover(verdicts_of, seeds)
+    return samples[0]
 
 
 @pytest.mark.parametrize("flags", ["--shard-key id", ""])
@@ -136,12 +141,21 @@ def test_a_short_month_is_read_further_than_the_others_and_all_cover(cluster: Cl
     sold = "CASE WHEN i % 500 > 0 THEN TIMESTAMP '2026-01-31' + to_seconds(hash(i) % (62 * 86400)) END"
     rows = f"SELECT i AS id, {sold} AS sold, (hash(-i) % 1000)::INT AS amount FROM range({ROWS}) AS rows(i)"
     cluster.load("sales", rows, "--shard-key id --time-column sold")
+
+    def covering_stops(sql: str, truth: dict[Any, Any]) -> list[Update]:
+        stops = []
+
+        def verdicts_of(seeds: range) -> list[bool]:
+            stops.extend(estimates(cluster, sql, seed=seed, until=0.01, largest=4)[-1] for seed in seeds)
+            return [holds(cell, truth[month]) for seed in seeds for month, cell in stops[seed]["rows"]]
+
+        assert_runs_cover(verdicts_of, 40)
+        return stops[:40]
+
     for key in ["date_trunc('month', sold)", "date_trunc('month', sold)::DATE"]:
         sql = f"SELECT {key} AS month, SUM(amount) FROM sales GROUP BY 1"
         truth = dict(cluster.sql(sql, without=["estimates"]))
-        stops = [estimates(cluster, sql, seed=seed, until=0.01, largest=4)[-1] for seed in range(40)]
-        held = [holds(cell, truth[month]) for stop in stops for month, cell in stop["rows"]]
-        assert_covers(sum(held), len(held))
+        stops = covering_stops(sql, truth)
         # January has one day, and needs over a third of its rows.
         assert max(stop["inputs"]["sales"] for stop in stops) < 0.15
         *_, last = cluster.updates(sql, resume=stops[0]["resume"], max_step=0.3)

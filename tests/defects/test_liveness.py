@@ -154,6 +154,9 @@ class Query:
         last = self.lines[-1] if self.lines else {"state": "no line"}
         return last["error"]["code"] if "error" in last else last["state"]
 
+    def first_state(self):
+        return eventually(lambda: self.lines)[0].get("state")
+
     def disconnect(self):
         with contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
@@ -468,7 +471,8 @@ def test_H16_queries_that_wait_out_an_outage_hold_up_no_others(start):
     cluster = start("--workers 3 --copies 1")
     for n in range(8):
         cluster.load(f"t{n}", "SELECT 1 AS id")
-    cluster.kill("worker-0")
+    # Which worker has which table depends on the order in which they joined.
+    cluster.kill(max(cluster.nodes, key=lambda name: len(list(cluster.dir.glob(f"data/{name}/segments/*")))))
     asked = {}
     for n in range(8):
         query = Query(cluster, f"SELECT id FROM t{n}")
@@ -702,7 +706,7 @@ def test_H31_a_rolling_restart_fails_no_statement(start):
     """While one of two coordinators drains, the statements that it refuses go to the other."""
     cluster = start("--workers 2 --coordinators 2")
     cluster.load("t", "SELECT 1 AS id")
-    assert Query(cluster, ENDLESS).outcome(1) == "running"
+    assert Query(cluster, ENDLESS).first_state() == "running"
     os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
     time.sleep(0.5)
     for sql in ["SELECT COUNT(*) FROM t", "INSERT INTO t VALUES (2)"]:
@@ -713,7 +717,7 @@ def test_H31_a_rolling_restart_fails_no_statement(start):
 def test_H31_nor_does_it_fail_a_write_from_python_or_an_export(start):
     cluster = start("--workers 2 --coordinators 2")
     cluster.load("t", "SELECT 1 AS id")
-    assert Query(cluster, ENDLESS).outcome(1) == "running"
+    assert Query(cluster, ENDLESS).first_state() == "running"
     os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
     time.sleep(0.5)
     for _ in range(10):
