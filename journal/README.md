@@ -196,14 +196,14 @@ Each says more in its header, or under `--help`.
 | `make bench-load`, `bench-trickle`, `bench-workers` | Loading from Parquet and CSV; a load every second; 1,000 workers on one host | the same |
 | `scripts/clickhouse.py`, `scripts/spark.py` | The headline query in other engines, which you must `pip install` | the same |
 | `make bench-segments` | The analysts on a catalog of 90,000 segments, with a coordinator killed | [the-collapse](the-collapse.md) |
-| `make bench-arrivals` | The analysts' p99 and widths, while both big tables take a load every 10 s | [the results](../docs/performance.md) |
+| `make bench-arrivals` | The analysts' p99 and widths, while both big tables take a load every 10 s | [the results](checks/results-up-to-2fd20bee.md) |
 | `make bench-by-value` | Questions about the busiest lanes, and about one, on a dealt table | [orders-by-value](orders-by-value.md) |
-| `make bench-rows` | What ten times the data costs a usable answer, and what a small load does | [the results](../docs/performance.md) |
+| `make bench-rows` | What ten times the data costs a usable answer, and what a small load does | [the results](checks/results-up-to-2fd20bee.md) |
 | `make bench-scan` | The mix to exact on one worker that has the share and the partners of a large cluster's, calm and beside corrections. | [a-page-at-a-time](a-page-at-a-time.md) |
 | `make bench-masks` | What deleted rows cost a query, and what steady updates leave behind | [masks](masks.md) |
 | `make bench-catalog` | What a coordinator spends, and how soon it serves, with 60 TB of segments on 400 workers | [a-catalog-of-productions-size](a-catalog-of-productions-size.md) |
 | `make bench-cold` | What one query reads from a cold disk, on narrow and wide rows | [reading-from-disks](reading-from-disks.md) |
-| `make bench-corrections` | What an UPDATE, a DELETE and an INSERT cost, at two sizes of table | [the results](../docs/performance.md#corrections) |
+| `make bench-corrections` | What an UPDATE, a DELETE and an INSERT cost, at two sizes of table | [the results](checks/results-up-to-2fd20bee.md#corrections) |
 | `make bench-pricing` | The CPU of ASOF JOIN, `arg_max` and other pricing SQL, beside DuckDB | [pricing-sql](pricing-sql.md) |
 | `make bench-questions` | Which of an analyst's further questions have intervals, where they stop, and their times beside DuckDB | [second-questions](second-questions.md) |
 | `make bench-everyday` | The same for the latest rows, one row by its key, and the like | [everyday-queries](everyday-queries.md) |

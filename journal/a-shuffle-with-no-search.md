@@ -96,4 +96,4 @@ the pages that a sender has on the wire, totals of more than 16 MiB, and the oth
 
 Each range of keys has a filter of its own, and up to 512 keys are listed exactly. Left and anti joins keep every left row, so only their right side can be filtered.
 
-`make bench-joins` measures what each shape moves, and checks each answer against DuckDB. [The results](../docs/performance.md#not-measured-on-this-engine) have its targets.
+`make bench-joins` measures what each shape moves, and checks each answer against DuckDB. [The results](checks/results-up-to-2fd20bee.md#not-measured-on-this-engine) have its targets.

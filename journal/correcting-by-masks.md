@@ -82,7 +82,7 @@ These details were taken over from the manual, and are later than the text above
 | Anything else | Reading the columns that it names |
 
 A segment that loses over half its rows is built again at once, and not masked. So are the segments beyond a statement's first 8 million rows.
-[Measurements](../docs/performance.md#corrections).
+[Measurements](checks/results-up-to-2fd20bee.md#corrections).
 
 ### Several writers
 

@@ -8,21 +8,70 @@ The main job is 40 billion events on 400 machines, with 200 analysts, faults, sl
 One host cannot say, since it has neither the cores nor the disk. A tenth of the size, on 40 machines, is the rehearsal, and must have a p99 under 2 s. Each machine has as many rows in both.
 Only once that passes do we ask whether 400 machines load and lay out within the budget, and have a p99 under 5 s.
 
-Two more runs ask the following of `0e8b08cc`, in which a turn has a time limit and a load repeats its late work.
+The latest runs asked this of `0e8b08cc`:
 
 1. On 40 machines: what is the tail made of now, and do acknowledged writes outlive power cuts of many machines at once?
-2. On 400 machines: do loading and laying out end within minutes, is the p99 under 5 s, is the exact backlog bounded, and does a cancel stop all work within 2 s?
+2. On 400 machines, if 128 workers on one host first bear the same feed: do loading and laying out end within minutes, is the p99 under 5 s, is the exact backlog bounded, and does a cancel stop all work within 2 s?
 
 ## The answer
 
-**The rehearsal has not passed, so the analysts have still never run at full size.** The 400-machine rows are of an older build, which loaded its rows and did not finish laying them out.
+**The analysts have still never run at full size, since [the rehearsal on one host failed](#the-rehearsal-on-one-host).** This table is of a tenth of it: 4 billion events on 40 machines, whose **p99 was 2.14 s**.
 
-- On 40 machines the analysts' cluster **is half idle**, and the typical wait is 0.3 s. The p99 is set by episodes, and not by load.
-- One is the first minute after machines turn slow, when their partitions' other holders are cold. The other was a run to exact that held every worker's urgent threads for 40 s.
-- Loading and laying out on 40 machines **are busy**, and have almost no tail. On 400 they mostly waited for the few slowest.
+- Loading and laying out **are busy**, and have almost no tail. They take 3.6 and 6 times their limits.
+- Under the analysts the workers **are 42% idle**, and the typical wait is 0.4 s. The slowest 1% are the two dearest joins, mostly in two busy stretches.
 
-The 40-machine rows are of [the third run](#the-runs). Times are seconds. A phase has the times by which half, 90% and all of the machines had finished. A request has its median, 90th and 99th percentile in the same columns.
-A phase's shares are of all the workers' cores, up to the 90%. They leave out the kernel's threads and the platform's agent, which take 1% to 13%. A request's are of its tasks' time on the workers, for the median query.
+Times are seconds. A phase has the times by which half, 90% and all of the machines had finished. A request has its median, 90th and 99th percentile in the same columns.
+A phase's shares are of all the workers' cores, up to the 90%. They leave out the kernel's threads and the platform's agent, which take 3% to 10%. A request's are of its tasks' time on the workers, for the median query.
+
+| | Took | Limit | Half | 90% | Last, or 99% | Computing | Sending | Disk | Stolen | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| **Generating** | 61 | 41 | 45 | 55 | 61 | 73% | 0% | 0% | 1% | 21% | Slower machines, with the same work. |
+| **Loading**, four tables at once | **172** | **48** | 158 | 165 | 171 | 34% | 19% | 0% | 12% | 25% | A part ends with its last builder. The last machine lost 47% of its time to its host, and the first nine tenths 11%. |
+| **Laying out**, first askings included | **79** | **13** | 76 | 79 | 79 | 39% | 15% | 0% | 10% | 28% | All end together, since each seeks at all the others. The first askings took 3 to 22 s. |
+| Seven runs to exact, at once | 10 | 3 | 9 | 9 | 9 | 55% | 5% | 0% | 5% | 30% | All end with the last query. |
+| **200 analysts**, with faults and writes | 491 | 490 | 487 | 487 | 488 | 37% | 9% | 0% | 6% | 42% | For queries. |
+| Their first 45 s | | | | | | 63% | 11% | 0% | 5% | 13% | Workers wrote 82 GiB and read 43. See below. |
+| From 60 s to 442 s | | | | | | 33% | 9% | 0% | 6% | 46% | For queries. |
+| **To usable: the mix**, 3,255 queries | | **0.01** | **0.36** | 0.94 | **2.13** | 53% | | | | 47% | Planning is 10% of the wait, the first round 39% and later ones 48%. |
+| `margin_per_lane`, 40% of them | 0.33 | 0.01 | 0.41 | 0.78 | 1.7 | 50% | | | | 50% | Here and below, "took" is of one query on the idle cluster. It reads 6 million rows for 1.2 core-s. |
+| `one_carriers_market`, 5% | 0.45 | 0.03 | 0.81 | 1.6 | 3.1 | 40% | | | | 60% | More work: 674 million rows, for 5.3 core-s. It is 18% of the slowest 1%. |
+| `price_against_market`, 5% | 0.82 | 0.03 | 1.2 | 2.2 | 5.4 | 34% | | | | 66% | More work: 5.2 core-s, and 123 MiB moved. It is 64% of the slowest 1%. |
+| **To exact: the mix**, 365 queries | | **0.07** | 3.4 | 7.7 | 14 | 48% | | | | 52% | They give way to the others. |
+
+The limits are [counted as before](#how-it-was-counted), from this run's gauges: the median machine received 133 MiB a second (32 to 302), and wrote 314 (214 to 470).
+
+### What the tail was made of
+
+The 36 slowest queries, of 2.1 to 5.4 s, fall into three equal parts.
+
+| When | What we saw |
+|---|---|
+| The first 40 s | Two machines had just turned slow, and their partitions' other holders were dealing. **The trial's own corrector added to that.** It first looks for quotes that no query reads, which took 169 core-s and 40 s, so its corrections began 49 s late. The earlier runs had the same query. |
+| From 449 s to 461 s | A worker lost its power at 451 s, while nine runs to exact were under way. Queries of five kinds waited, most of them for three healthy workers. We did not find why those three. |
+| At other times | Ten of the twelve are `price_against_market`. |
+
+**Spares are still made for nothing.** The coordinators chose 216 of them and 9 stand-ins, some 20 to 30 a minute to the end. From 60 s on the workers wrote 109 GiB, while the feed brought a few MiB.
+
+### Power cuts
+
+Afterwards every worker's segments were moved to the disk on which a cut drops unsynced writes. Small loads and corrections then followed each other without a pause for 100 s.
+Ten workers at once lost their power, four times, until all had. Then all three coordinators did, with the whole catalog. Each was started again 2 s later.
+
+All 134 loads were counted once, and after 171 corrections no row differed from the model. The longest load took 8 s. One correction took 61 s: it was sent as the coordinators lost their power, and the trial's client waits 60 s on a silent connection before it sends again.
+
+### The rehearsal on one host
+
+The fault scenario `many_workers` ran once, with seed 1, and **failed**: a median of 51 s, 172 refusals, and a feed that fell behind. No answer was wrong, and it kept to 5,969 connections.
+It was meant to have all 32 cores, but compilers and other tests kept the host busy even after it had ended. The load average reached 660, and laying out 8 million rows took 50 s.
+
+The first queries waited 1.8 s for their first rows. Six seconds later the cluster began to deal the orders, and waits of 14 s grew to over 100. One run cannot tell the starved host from the dealing.
+The same scenario [had passed twice on ten cores](a-cold-cluster.md#what-it-measured).
+
+## The first table
+
+It is of two older builds, and has the only figures from 400 machines. Those loaded their rows, and did not finish laying them out. They mostly waited for the few slowest.
+
+The 40-machine rows are of [the third run](#the-runs). The columns are as above.
 
 | | Machines | Took | Limit | Half | 90% | Last, or 99% | Computing | Sending | Disk | Stolen | Waiting | For what, and why the last were last |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -69,6 +118,8 @@ The table's times of requests are by the coordinators' logs, and those of [the r
 
 ## The hard cases
 
+These are from the runs of the first table.
+
 1. **One run to exact stopped every query for 40 s.** Its snapshot was 0.2 s older than an `UPDATE` of quotes. By the code, a key that changed after a query's snapshot was never remembered, so a busy quote was sought again for every run of pages.
    Its stage starved, and so took a turn ahead of all other work. A turn has no time limit, and its tasks slept for 37 to 42 s in the urgent threads of every worker: 3,100 s of waiting for 98 s of computing.
 2. **The first minute after two machines turn slow.** Their partitions move to holders that have no dealt columns, outliers, codes or orders by value for them. The first half-minute's p99 was 7.9 s, and then 4.1 s [after some changes](the-first-minute-of-a-slow-machine.md).
@@ -81,11 +132,12 @@ The table's times of requests are by the coordinators' logs, and those of [the r
 
 | To come within twice the limit | The measurement |
 |---|---|
-| A turn must have a time limit. | One took 40 s. |
-| A partition's second holder must be warm before it is needed. | A p99 of 4.1 s in the first half-minute, and 1.3 s later |
-| A run to exact must cost what a plain scan does. They are half of the workers' work. | The headline takes 25 core-s, or 10 ns a row, against 2.6 |
-| A usable answer needs two rounds and a plan, and each of them costs more than the limit. | 0.29 s, of which planning is 0.05 |
-| A load must cost less CPU. | 5,400 core-s, or 67 s of all cores, against 42 s |
+| A turn must have a time limit. | One took 40 s, in the third run. |
+| A partition's second holder must be warm before it is needed, and healthy workers must get no spares. | A p99 of 3 s in the first minute and about 1.5 s later; 216 spares |
+| The two joins on other keys must read and move less. | They are a tenth of the queries, and 82% of the slowest 1%. |
+| A run to exact must cost what a plain scan does. They are half of the workers' work. | The headline takes 29 core-s, or 12 ns a row, against 2.6 |
+| A usable answer needs two rounds and a plan, and each of them costs more than the limit. | 0.36 s, of which planning is a tenth |
+| A load must cost less CPU. | 5,500 core-s, or 69 s of all cores, against 48 s |
 | These machines lose a fifth of their time or more to the tunnel, the host and the kernel. No change to the engine wins that back. | A saturated cluster's workers got 44 cores of 80. |
 
 **Not run at full size:** the analysts, the faults, the slow machines, the cancel, the writes, and more analysts than 200.
@@ -94,21 +146,22 @@ The table's times of requests are by the coordinators' logs, and those of [the r
 
 All have the faults, two slow machines, a small load and a correction every 5 s, and the same seeds. The judge holds every interval against the cluster's exact answers, and five of those against the generator's.
 
-| 4 billion events on 40 machines | `e13b7271` | `b78bbde8` | `2fd20bee` |
-|---|---|---|---|
-| Minutes, and core-hours | 30, 47 | 23, 35 | 22, 34 |
-| Loading, and laying out | 254 s, 106 s | 229 s, 97 s | 155 s, 70 s |
-| Queries | 2,569 | 3,258 | 3,186 |
-| **p50 and p99 to usable** | 2.7 s, **44 s** | 0.26 s, **3.8 s** | 0.36 s, **33 s** |
-| The p99 of the first two half-minutes | 3.8 s, 5.1 s | 7.9 s, 3.6 s | 4.1 s, 2.7 s |
-| That of the later ones | 5.5 s to over 60 | 0.8 to 1.3 s | 1.1 to 1.9 s, until the stall |
-| The exact backlog, at most | 71 | 25 | 22 |
-| Exact answers: right, wrong, given up | Not judged; 124 given up | 365, 0, 0 | 353, 0, 4 |
-| The least coverage of any query | Not judged | 95.2% | 96.0% |
-| Rows lost or wrong, after the feed and after power cuts of its holders | None; no such cuts | None | None |
-| Workers over 0.1 cores, 2 s after a cancel | 8 | 2 | 5 |
+| 4 billion events on 40 machines | `e13b7271` | `b78bbde8` | `2fd20bee` | `0e8b08cc` |
+|---|---|---|---|---|
+| Minutes, and core-hours | 30, 47 | 23, 35 | 22, 34 | 22, 37 |
+| Loading, and laying out | 254 s, 106 s | 229 s, 97 s | 155 s, 70 s | 172 s, 79 s |
+| Queries | 2,569 | 3,258 | 3,186 | 3,252 |
+| **p50 and p99 to usable** | 2.7 s, **44 s** | 0.26 s, **3.8 s** | 0.36 s, **33 s** | 0.38 s, **2.14 s** |
+| The p99 of the first two half-minutes | 3.8 s, 5.1 s | 7.9 s, 3.6 s | 4.1 s, 2.7 s | 2.9 s, 3.0 s |
+| That of the later ones | 5.5 s to over 60 | 0.8 to 1.3 s | 1.1 to 1.9 s, until the stall | 1.4 to 2.2 s, and once 3.4 |
+| The exact backlog, at most | 71 | 25 | 22 | 13 |
+| Exact answers: right, wrong, given up | Not judged; 124 given up | 365, 0, 0 | 353, 0, 4 | 365, 0, 0 |
+| The least coverage of any query | Not judged | 95.2% | 96.0% | 96.1% |
+| Rows lost or wrong, after the feed and after power cuts of its holders | None; no such cuts | None | None | None |
+| Workers over 0.1 cores, 2 s after a cancel | 8 | 2 | 5 | 0 |
 
-A power cut drops unsynced writes only on a small disk. So those under the analysts were in effect kills, but for the coordinator's. Afterwards the holders of the small writes were moved to that disk, and cut three or four at once during a fast feed.
+A power cut drops unsynced writes only on a small disk. So those under the analysts were in effect kills, but for the coordinator's. Afterwards the holders of the small writes were moved to that disk, and cut three or four at once during a fast feed, or [ten in the last run](#power-cuts).
+One more run, of nearly that last build, had a p99 of 3.5 s and no loss. Its record was lost, so it has no column.
 
 Forty billion events ran once, on `e13b7271`, for 28 minutes and 385 core-hours. The budget ended it with 4% of the join laid out, of the 54% that is needed. Six minutes went on starting the machines and copying to them.
 We lost four and a half more by pausing our own timer, which hung up the load. Two copies of our script each sent the seven first askings, so there were 14.
