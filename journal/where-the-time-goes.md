@@ -42,15 +42,15 @@ The limits are [counted as before](#how-it-was-counted), from this run's gauges:
 
 ### What the tail was made of
 
-The 36 slowest queries, of 2.1 to 5.4 s, fall into three equal parts.
+The 36 slowest queries, of 2.1 to 5.4 s, fall into three parts, of 12, 13 and 11.
 
 | When | What we saw |
 |---|---|
-| The first 40 s | Two machines had just turned slow, and their partitions' other holders were dealing. **The trial's own corrector added to that.** It first looks for quotes that no query reads, which took 169 core-s and 40 s, so its corrections began 49 s late. The earlier runs had the same query. |
+| The first 40 s | Two machines had just turned slow, and their partitions' other holders were dealing. **The trial's own corrector added to that.** It first looks for quotes that no query reads, which took 169 core-s and 40 s, so its corrections began 49 s late. |
 | From 449 s to 461 s | A worker lost its power at 451 s, while nine runs to exact were under way. Queries of five kinds waited, most of them for three healthy workers. We did not find why those three. |
-| At other times | Ten of the twelve are `price_against_market`. |
+| At other times | Nine of these are `price_against_market`. |
 
-**Spares are still made for nothing.** The coordinators chose 216 of them and 9 stand-ins, some 20 to 30 a minute to the end. From 60 s on the workers wrote 109 GiB, while the feed brought a few MiB.
+**Spares are still made for nothing.** The coordinators chose 216 of them and 9 stand-ins, some 20 to 30 a minute to the end. From 60 s to 442 s the workers wrote 109 GiB, while the feed brought a few MiB.
 
 ### Power cuts
 
@@ -64,7 +64,7 @@ All 134 loads were counted once, and after 171 corrections no row differed from 
 The fault scenario `many_workers` ran once, with seed 1, and **failed**: a median of 51 s, 172 refusals, and a feed that fell behind. No answer was wrong, and it kept to 5,969 connections.
 It was meant to have all 32 cores, but compilers and other tests kept the host busy even after it had ended. The load average reached 660, and laying out 8 million rows took 50 s.
 
-The first queries waited 1.8 s for their first rows. Six seconds later the cluster began to deal the orders, and waits of 14 s grew to over 100. One run cannot tell the starved host from the dealing.
+The first queries waited 1.8 s for their first rows. Within seconds the cluster began to deal the orders, and waits of 14 s grew to over 100. One run cannot tell the starved host from the dealing.
 The same scenario [had passed twice on ten cores](a-cold-cluster.md#what-it-measured).
 
 ## The first table
