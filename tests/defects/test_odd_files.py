@@ -5,6 +5,7 @@ import gzip
 import json
 import os
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pandas
@@ -130,6 +131,12 @@ def test_a_name_with_a_space_can_be_exported(cluster, tmp_path, kind):
     assert pq.read_table(tmp_path / "a.parquet").to_pydict() == {"n": [1]}
 
 
+def open_files(pid):
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            yield os.readlink(link)
+
+
 def test_an_export_that_is_killed_leaves_no_file(cluster, tmp_path):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
     variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
@@ -137,8 +144,7 @@ def test_an_export_that_is_killed_leaves_no_file(cluster, tmp_path):
     try:
         with subprocess.Popen([BINARY, "export", "t", tmp_path / "a.parquet"], env=variables) as export:
             try:
-                files = Path(f"/proc/{export.pid}/fd")
-                eventually(lambda: any(str(tmp_path) in os.path.realpath(it) for it in files.iterdir()))
+                eventually(lambda: any(str(tmp_path) in it for it in open_files(export.pid)))
             finally:
                 export.terminate()
     finally:

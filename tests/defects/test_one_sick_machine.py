@@ -27,6 +27,14 @@ def leaders(cluster):
     return {upkeep and upkeep["leader"] for upkeep in upkeeps}
 
 
+def inserts(cluster):
+    try:
+        return cluster.sql("INSERT INTO t VALUES (1)")
+    except Refused as refusal:
+        assert "disk_failed" in refusal.body
+        return False
+
+
 def test_SC05_statements_pass_over_a_coordinator_whose_disk_has_failed(faulty):  # noqa: F811
     cluster = faulty("--workers 2 --coordinators 2 --partitions 1")
     cluster.sql("CREATE TABLE t (id BIGINT)")
@@ -39,7 +47,9 @@ def test_SC05_statements_pass_over_a_coordinator_whose_disk_has_failed(faulty): 
     with pytest.raises(Refused, match="disk_failed"):
         cluster.last("INSERT INTO t VALUES (1)")
     cluster.mend()
-    cluster.sql("INSERT INTO t VALUES (1)")
+    # A statement waits only a moment for the probe that clears the disk.
+    eventually(lambda: inserts(cluster))
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[61]]
 
 
 def test_SC06_status_names_a_worker_that_can_read_none_of_its_files(faulty):  # noqa: F811
@@ -82,6 +92,8 @@ def test_a_copy_of_a_table_ends_on_a_coordinator_whose_disk_damages_writes(fault
         "corrupt",
     )
     if fault == "garbling":
+        # The failure begins a probe, and waits only a moment for it.
+        eventually(lambda: "the disk has failed" in cluster.log("coordinator-0"))
         with pytest.raises(Refused, match="disk"):
             cluster.http("GET", "/readyz")
 

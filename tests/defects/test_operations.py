@@ -220,7 +220,9 @@ def test_a_coordinator_that_is_stopping_begins_no_undo_and_another_does(up):
     with contextlib.closing(guest):
         guest.request("GET", "/v1/status", headers={"Authorization": f"Bearer {cluster.token}"})
         guest.getresponse().read()
-        guest.request("POST", "/v1/query", headers={"Authorization": f"Bearer {cluster.token}", "Content-Length": "99"})
+        unfinished = {"Content-Length": "99", "Expect": "100-continue"}
+        guest.request("POST", "/v1/query", headers={"Authorization": f"Bearer {cluster.token}", **unfinished})
+        assert b"100 Continue" in guest.sock.recv(100)
         os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
 
         def is_stopping():

@@ -16,6 +16,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from harness import Refused, eventually
+from sources import answer
 
 
 @pytest.fixture(scope="module")
@@ -180,7 +181,7 @@ def test_the_history_calls_no_load_cancelled_that_took_effect(up):
         eventually(lambda: sources(cluster, "t", "x")["has_load"])
         link.shutdown(socket.SHUT_WR)
         assert link.recv(1) == b""
-    [[error]] = eventually(lambda: cluster.sql("SELECT error FROM query_history WHERE action = 'load'"))
+    [[error]] = eventually(lambda: answer(cluster, "SELECT error FROM query_history WHERE action = 'load'"))
     assert "may have taken effect" in error
 
 

@@ -13,7 +13,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 import psycopg
 import pytest
-from harness import Refused, eventually
+from harness import Refused, eventually, reserved_port
 
 
 def with_payroll(up, *flags):
@@ -135,14 +135,14 @@ def test_an_export_keeps_the_mode_of_the_file_that_it_replaces(up, tmp_path):
 
 @pytest.fixture(scope="module")
 def provider():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-
     def listens():
         with suppress(OSError), socket.create_connection(("127.0.0.1", port)):
             return True
 
-    with subprocess.Popen([sys.executable, "-m", "oidc_provider_mock", f"--port={port}"]) as process:
+    with (
+        reserved_port() as port,
+        subprocess.Popen([sys.executable, "-m", "oidc_provider_mock", f"--port={port}"]) as process,
+    ):
         try:
             eventually(listens)
             yield f"http://127.0.0.1:{port}"

@@ -15,6 +15,21 @@ def history(cluster):
         return None
 
 
+def whole_history(cluster, sql):
+    """The first answer that is said to lack no row. A reader waits only a moment for the latest, and for the table itself."""
+
+    def whole():
+        try:
+            last = cluster.last(sql)
+        except Refused as refusal:
+            assert "unknown_table" in refusal.body
+            return None
+        assert last["state"] == "exact", last
+        return "latest rows" not in (last.get("notice") or "") and last
+
+    return eventually(whole)["rows"]
+
+
 def await_text(cluster, pattern, text):
     eventually(lambda: any(text in file.read_text() for file in cluster.dir.glob(f"data/{pattern}")))
 

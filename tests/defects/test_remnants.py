@@ -19,6 +19,7 @@ from test_durability import count
 from test_lake import postgres
 from test_liveness import Query
 from test_operations import LONG_AGO, RECENT, expire, give_clock
+from test_query_history import whole_history
 from test_security import ask, stream_of, with_payroll
 
 
@@ -232,7 +233,7 @@ def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
     cluster.manage("stop", "coordinator-1")
     cluster.start("coordinator-0")
     cluster.run("retire", "coordinator-1")
-    rows = cluster.sql(asked)
+    rows = whole_history(cluster, asked)
     expect(rows == [[1]], rows)
 
 
@@ -250,7 +251,7 @@ def test_an_only_coordinator_that_is_stopped_leaves_its_history(up, has_table):
     cluster.start("coordinator-0")
     cluster.sql("SELECT 1")
     eventually(lambda: isinstance(ask(cluster, asked), list))
-    rows = cluster.sql(asked)
+    rows = whole_history(cluster, asked)
     expect(rows == [[1]], rows)
 
 
@@ -549,7 +550,7 @@ def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
     cluster.manage("up")
     cluster.sql("SELECT 1")
     eventually(lambda: isinstance(ask(cluster, asked), list))
-    rows = cluster.sql(asked)
+    rows = whole_history(cluster, asked)
     expect(rows == [[1]], rows)
 
 

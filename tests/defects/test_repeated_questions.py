@@ -68,5 +68,6 @@ def test_side_files_are_not_shown_under_another_key_once_a_column_is_dropped(up:
     eventually(lambda: cluster.sql(join) and "t.quote" in str(cluster.sql("SHOW PROJECTIONS")), seconds=180)
     cluster.both("ALTER TABLE events DROP COLUMN spare")
     cluster.check(join)
-    if "t.tariff" in (shown := str(cluster.sql("SHOW PROJECTIONS"))):
+    # The list leaves out a worker that is late by a second.
+    if "t.tariff" in (shown := str([cluster.sql("SHOW PROJECTIONS") for _ in range(20)])):
         pytest.fail(shown)

@@ -24,7 +24,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import Refused, eventually
+from harness import Refused, eventually, reserved_port
 from playwright.sync_api import sync_playwright
 
 ONE = "--workers 1 --copies 1"
@@ -104,10 +104,8 @@ def connections(cluster, held, count):
 
 @contextlib.contextmanager
 def server(module, *flags):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    command = [sys.executable, "-m", module, "--host=127.0.0.1", f"--port={port}", *flags]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+    command, quiet = [sys.executable, "-m", module, "--host=127.0.0.1"], {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    with reserved_port() as port, subprocess.Popen([*command, f"--port={port}", *flags], **quiet) as process:
         try:
             eventually(lambda: socket.socket().connect_ex(("127.0.0.1", port)) == 0)
             yield f"http://127.0.0.1:{port}"

@@ -7,6 +7,7 @@ import subprocess
 import psycopg
 import pytest
 from harness import eventually
+from test_query_history import whole_history
 from test_transactions import postgres
 
 
@@ -37,12 +38,21 @@ def test_now_stands_still_with_a_transactions_snapshot(cluster):
 def test_a_repeatable_read_of_the_history_has_every_row_or_a_notice(cluster):
     sql, notices = "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 4711'", []
     cluster.sql("SELECT 1")
+    assert whole_history(cluster, sql) == [[0]]
     with postgres(cluster) as db:
         db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
         db.execute("SELECT 1")
         assert db.execute(sql).fetchone() == (0,)
-        db.execute("SELECT 4711; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ")
-        assert (db.execute(sql).fetchone(), notices) == ((1,), [])
+
+        def count_with_no_notice(before):
+            notices.clear()
+            db.execute(f"{before}; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ")
+            row = db.execute(sql).fetchone()
+            assert all("query_history" in notice for notice in notices)
+            return not notices and row
+
+        # There is a notice whenever the latest rows take over a second to load.
+        assert (count_with_no_notice("SELECT 4711") or eventually(lambda: count_with_no_notice("SELECT 1"))) == (1,)
         db.execute("COMMIT; SELECT 4711; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         assert db.execute(sql).fetchone() == (2,) or "query_history" in notices[0]
 
@@ -78,7 +88,7 @@ def test_a_batch_of_short_statements_stops_when_its_client_hangs_up(cluster):
         link.sendall(b"Q" + (len(script) + 4).to_bytes(4) + script + b"H\0\0\0\4" * 100)
         db.close()
     ends = "SELECT action FROM query_history WHERE statement = 'abandoned'"
-    assert eventually(lambda: cluster.sql(ends)) == [["rollback"]]
+    assert eventually(lambda: whole_history(cluster, ends)) == [["rollback"]]
 
 
 def test_a_number_in_a_tables_name_is_no_count_of_rows(cluster):
@@ -99,7 +109,7 @@ def test_a_query_that_is_forbidden_when_it_is_described_has_its_address_in_the_h
     cluster.sql("CREATE TABLE secret (n INT)")
     with postgres(cluster, token=cluster.tokens["reader"]) as db, pytest.raises(psycopg.errors.InsufficientPrivilege):
         db.execute("SELECT n FROM secret WHERE n = %s", [1])
-    assert cluster.sql("SELECT client FROM query_history WHERE outcome = 'forbidden'") == [["127.0.0.1"]]
+    assert whole_history(cluster, "SELECT client FROM query_history WHERE outcome = 'forbidden'") == [["127.0.0.1"]]
 
 
 def test_a_cancel_under_tls_is_not_reported_as_failed(up, tmp_path):

@@ -211,8 +211,9 @@ def test_OF06_a_revoke_ends_the_export_of_a_table(up):
     ada = issue(cluster, "ada", "reader", "hr")
     cluster.pause("worker-0")
     with cluster.http("POST", "/v1/export", {"table": "payroll"}, ada) as reply:
-        # It is committed, though it cannot be acknowledged until the worker is back.
+        # It is committed after its first line, and cannot be acknowledged until the worker is back.
         next(revoking := cluster.updates("REVOKE SELECT ON payroll FROM hr"))
+        eventually(lambda: not may(cluster, ada, "DESCRIBE payroll"))
         cluster.resume("worker-0")
         pytest.raises(http.client.IncompleteRead, reply.read)
     assert list(revoking)[-1]["state"] == "exact"

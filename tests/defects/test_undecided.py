@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from harness import assert_covers
+from harness import assert_runs_cover
 from test_picked_rows import connect
 
 RUNS = 40
@@ -36,6 +36,10 @@ def keys_of(update):
     return {row[0] for row in update["rows"]}
 
 
+def assert_stops_have(cluster, sql, keys):
+    assert_runs_cover(lambda seeds: [keys_of(cluster.last(sql, until=0.02, seed=it)) == keys for it in seeds], RUNS)
+
+
 def undecided(notice):
     counted = re.search(r"(\d+) groups? (is|are) still undecided", notice or "")
     return int(counted[1]) if counted else 0
@@ -60,8 +64,7 @@ PICKS = {
 @pytest.mark.parametrize("pick", PICKS)
 def test_a_stop_waits_for_a_large_group_that_may_yet_pass(cluster, pick):
     assert keys_of(cluster.last(PICKS[pick])) == set(range(10))
-    stops = [cluster.last(PICKS[pick], until=0.02, seed=seed) for seed in range(RUNS)]
-    assert_covers(sum(keys_of(stop) == set(range(10)) for stop in stops), RUNS)
+    assert_stops_have(cluster, PICKS[pick], set(range(10)))
 
 
 @pytest.mark.parametrize(
@@ -81,7 +84,7 @@ def test_GB02_a_stopped_list_says_how_many_groups_are_undecided(cluster, pick):
 
 def test_a_stop_waits_for_a_skipped_group_that_would_move_the_page(cluster):
     sql = f"{MEANS} HAVING AVG(price) > 1000000 ORDER BY lane LIMIT 3 OFFSET 2"
-    assert_covers(sum(keys_of(cluster.last(sql, until=0.02, seed=seed)) == {2, 3, 4} for seed in range(RUNS)), RUNS)
+    assert_stops_have(cluster, sql, {2, 3, 4})
 
 
 @pytest.mark.parametrize(
