@@ -21,6 +21,8 @@ pytestmark = pytest.mark.apart
 
 ROWS = "SELECT i AS id, (hash(i) % 500000)::BIGINT AS k, (hash(i + 7) % 1000000)::BIGINT AS v FROM range({}) r(i)"
 MOST_DAMAGED = 4
+# After a damaged spill, a node probes its disk with a file of this size. If that is damaged too, it rightly gives the disk up.
+PROBE_BYTES = 4096
 
 
 def flip_bits(file, size):
@@ -45,15 +47,22 @@ def scratch_files(node, listing):
 
 
 def check_under_damage(cluster, node, listing, damage, sql, **fields):
-    query, damaged = Query(cluster, sql, **fields), set()
-    while len(damaged) < MOST_DAMAGED and not query.ended.wait(0.002):
-        for path, name in itertools.islice(scratch_files(cluster.nodes[node], listing), 50):
-            with contextlib.suppress(OSError), open(path, "r+b", 0) as file:
-                if name not in damaged and len(damaged) < MOST_DAMAGED and (size := os.fstat(file.fileno()).st_size) > 4000:
-                    damage(file, size)
-                    damaged.add(name)
-    assert query.outcome(120) == "exact" and damaged and cluster.alive(node)
-    assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql).fetchall())
+    def is_damaged_and_right():
+        query, damaged = Query(cluster, sql, **fields), set()
+        while len(damaged) < MOST_DAMAGED and not query.ended.wait(0.002):
+            for path, name in itertools.islice(scratch_files(cluster.nodes[node], listing), 50):
+                with contextlib.suppress(OSError), open(path, "r+b", 0) as file:
+                    # The path may have come to lead to another file, such as a segment.
+                    is_new = name not in damaged and Path(os.readlink(f"/proc/self/fd/{file.fileno()}")) == name
+                    if is_new and len(damaged) < MOST_DAMAGED and (size := os.fstat(file.fileno()).st_size) > PROBE_BYTES:
+                        damage(file, size)
+                        damaged.add(name)
+        assert query.outcome(120) == "exact" and cluster.alive(node)
+        assert_same(query.lines[-1]["rows"], cluster.duckdb.execute(sql).fetchall())
+        return damaged
+
+    # A query may end before any of its files has been found.
+    eventually(is_damaged_and_right)
 
 
 @pytest.mark.parametrize("damage", [flip_bits, cut_short])
