@@ -21,6 +21,8 @@ pub struct BackedUpSegment {
 
 impl BackedUpSegment {
     pub const FOLDER: &str = "segments";
+    /// Has second copies of the files that an earlier backup, if it was only paused, may yet remove from [`Self::FOLDER`].
+    pub const SPARES: &str = "spares";
     const SUFFIX: &str = ".segment";
 
     /// Of a segment or a mask file, within its backup's place.
@@ -28,9 +30,16 @@ impl BackedUpSegment {
         format!("{}/{id}{}", Self::FOLDER, Self::SUFFIX)
     }
 
-    /// Of a file in [`Self::FOLDER`].
-    pub fn id_of(file_name: &str) -> Option<SegmentId> {
-        file_name.strip_suffix(Self::SUFFIX)?.parse().ok()
+    /// A file may have several spares, which their marks tell apart.
+    pub fn name_of_spare(id: SegmentId, mark: u128) -> String {
+        format!("{}/{id}.{mark:x}{}", Self::SPARES, Self::SUFFIX)
+    }
+
+    /// The id, the whole name and the size of each file in one of those two folders.
+    pub fn files_in(bucket: &Bucket, folder: &str) -> Result<Vec<(SegmentId, String, u64)>> {
+        let id_of = |name: &str| name.strip_suffix(Self::SUFFIX)?.split('.').next()?.parse().ok();
+        let files = bucket.list(folder)?.into_iter();
+        Ok(files.filter_map(|(name, bytes)| Some((id_of(&name)?, format!("{folder}/{name}"), bytes))).collect())
     }
 
     /// An entry is the segment's id, then those of its mask files, then its map of columns if it has one.
@@ -98,7 +107,13 @@ pub(crate) fn batches(
 fn fetch(bucket: &Bucket, id: SegmentId) -> Result<Arc<Segment>> {
     let name = BackedUpSegment::name_of(id);
     let unusable = |why: &str| Error::user(Code::BadBackup, format!("{} {why}", bucket.place_of(&name)));
-    let bytes = bucket.get(&name)?.ok_or_else(|| unusable("is missing"))?;
+    let mut found = bucket.get(&name)?;
+    if found.is_none() {
+        let spares = BackedUpSegment::files_in(bucket, BackedUpSegment::SPARES)?;
+        let mut own = spares.iter().filter(|(of, ..)| *of == id);
+        found = own.find_map(|(_, spare, _)| bucket.get(spare).transpose()).transpose()?;
+    }
+    let bytes = found.ok_or_else(|| unusable("is missing"))?.bytes;
     let sound = Segment::from_bytes(bytes).ok().filter(|it| it.info().id == id && it.verify().is_ok());
     sound.map(Arc::new).ok_or_else(|| unusable("is damaged; delete it, and the next backup copies it again"))
 }

@@ -4,7 +4,7 @@ use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
-use object_store::{GetOptions, GetRange, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, GetRange, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::io::AsyncWriteExt;
 
 use super::{canonical, failure, split, store_of, wait, without_secrets};
@@ -15,6 +15,18 @@ const PIECES_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Bucket(String);
+
+/// An object as it was read, with what its store knows that content by.
+pub struct Found {
+    pub bytes: Bytes,
+    tag: UpdateVersion,
+}
+
+impl From<Bytes> for Found {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, tag: UpdateVersion { e_tag: None, version: None } }
+    }
+}
 
 impl Bucket {
     pub fn new(place: &str) -> Result<Self> {
@@ -44,7 +56,7 @@ impl Bucket {
     }
 
     /// `None` if there is no such object.
-    pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
+    pub fn get(&self, name: &str) -> Result<Option<Found>> {
         let (store, key) = store_of(&self.place_of(name))?;
         let piece = async |start: u64, if_match: Option<String>| {
             let range = Some(GetRange::Bounded(start..start + PIECE_BYTES));
@@ -61,10 +73,12 @@ impl Bucket {
                 all.extend_from_slice(&bytes);
                 Ok(all)
             };
-            rest.try_fold(first.into(), append).await
+            let bytes = rest.try_fold(first.into(), append).await?.into();
+            let tag = UpdateVersion { e_tag: about.e_tag.clone(), version: about.version.clone() };
+            Ok::<_, object_store::Error>(Found { bytes, tag })
         };
         match wait(whole) {
-            Ok(bytes) => Ok(Some(bytes.into())),
+            Ok(found) => Ok(Some(found)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(self.failure(name)(error)),
         }
@@ -86,14 +100,29 @@ impl Bucket {
             .map_err(|error| Error::transient(Code::StoreUnreachable, without_secrets(error)))
     }
 
-    /// Returns false, and writes nothing, if there is such an object already.
-    pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+    /// Returns false, and writes nothing, unless the object is still as it was `found`, or still absent. The store decides that
+    /// as the request arrives, so it holds however late that is.
+    pub fn replace(&self, name: &str, found: Option<&Found>, bytes: Bytes) -> Result<bool> {
+        use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
         let (store, key) = store_of(&self.place_of(name))?;
-        match wait(store.put_opts(&key, bytes.into(), PutMode::Create.into())) {
+        let mode = found.map_or(PutMode::Create, |found| PutMode::Update(found.tag.clone()));
+        match wait(store.put_opts(&key, bytes.clone().into(), mode.into())) {
             Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            // A request that is sent again may meet its own object.
+            Err(AlreadyExists { .. } | Precondition { .. }) => {
+                Ok(self.get(name)?.is_some_and(|now| now.bytes == bytes))
+            }
+            Err(NotImplemented { .. }) => Err(self.lacks_conditions()),
+            // The stores' client gives a reply's status only in its message.
+            Err(error) if error.to_string().contains("501 Not Implemented") => Err(self.lacks_conditions()),
             Err(error) => Err(self.failure(name)(error)),
         }
+    }
+
+    pub fn lacks_conditions(&self) -> Error {
+        let what = "has no conditional writes (If-Match and If-None-Match), which keep two backups from spoiling each other";
+        let advice = "turn them on, or back up into a folder and copy that to the store";
+        Error::user(Code::BadStore, format!("the store of {} {what}; {advice}", self.0))
     }
 
     pub fn delete(&self, names: &[String]) -> Result<()> {

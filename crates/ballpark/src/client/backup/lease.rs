@@ -1,17 +1,17 @@
 //! Keeps two backups out of one bucket, which has no locks.
 //!
 //! Whoever creates the lock's object holds it, and keeps rewriting it. One that stays the same for a while was left by a backup
-//! that was killed, and is taken over. No clocks are compared. A holder that was only paused finds that out before it removes anything.
+//! that was killed, and is taken over. No clocks are compared. Every write of the lock is conditional, so a holder that was only
+//! paused cannot get it back. It may still send the one request that it was about to: [`super::objects`] makes that harmless.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::Bucket;
-use bytes::Bytes;
-use parking_lot::Mutex;
+use ballpark_lake::{Bucket, Found};
 
 use super::place::LOCK_FILE;
 
@@ -28,23 +28,50 @@ pub(super) struct Lease {
 struct Holder {
     bucket: Bucket,
     name: String,
-    renewals: Mutex<u64>,
+    writes: AtomicU64,
 }
 
 impl Holder {
-    fn holds(&self) -> Result<bool> {
-        Ok(self.bucket.get(LOCK_FILE)?.is_some_and(|lock| lock.starts_with(self.name.as_bytes())))
+    /// The lock, if it is ours.
+    fn held(&self) -> Result<Option<Found>> {
+        Ok(self.bucket.get(LOCK_FILE)?.filter(|lock| lock.bytes.starts_with(self.name.as_bytes())))
     }
 
-    fn renew(&self) -> Result<()> {
-        let mut renewals = self.renewals.lock();
-        if !self.holds()? {
-            let message =
-                format!("another backup has taken over {}, so this one has stopped", self.bucket.place());
-            return Err(Error::user(Code::Busy, message));
+    /// No two writes have the same content, since a store's tag may be a hash of that.
+    fn write_over(&self, found: Option<&Found>) -> Result<bool> {
+        let content = format!("{} {}", self.name, self.writes.fetch_add(1, Ordering::Relaxed));
+        self.bucket.replace(LOCK_FILE, found, content.into())
+    }
+
+    /// Returns whether the lock has become ours.
+    fn take(&self) -> Result<bool> {
+        if self.write_over(None)? {
+            return Ok(true);
         }
-        *renewals += 1;
-        self.bucket.put(LOCK_FILE, format!("{} {renewals}", self.name).into())
+        eprintln!("Looking whether another backup is still using {}.", self.bucket.place());
+        let found = self.bucket.get(LOCK_FILE)?;
+        for _ in 0..MOST_MISSED {
+            thread::sleep(RENEW_EVERY);
+            if self.bucket.get(LOCK_FILE)?.map(|it| it.bytes).as_ref() != found.as_ref().map(|it| &it.bytes) {
+                return Ok(false);
+            }
+        }
+        self.write_over(found.as_ref())
+    }
+
+    fn require_held(&self) -> Result<Found> {
+        let place = self.bucket.place();
+        let lost = || format!("another backup has taken over {place}, so this one has stopped");
+        self.held()?.ok_or_else(|| Error::user(Code::Busy, lost()))
+    }
+
+    /// Some stores take a condition and ignore it. So of these three writes, only the first may succeed.
+    fn require_conditions(&self) -> Result<()> {
+        let lock = self.require_held()?;
+        if self.write_over(Some(&lock))? && !self.write_over(Some(&lock))? && !self.write_over(None)? {
+            return Ok(());
+        }
+        self.require_held().and(Err(self.bucket.lacks_conditions()))
     }
 }
 
@@ -52,36 +79,25 @@ impl Lease {
     /// `None` if another backup holds it. This blocks.
     pub fn take(bucket: &Bucket) -> Result<Option<Self>> {
         let name = format!("{:032x}", rand::random::<u128>());
-        let holder = Arc::new(Holder { bucket: bucket.clone(), name: name.clone(), renewals: Mutex::new(0) });
-        // A request that is sent again may meet its own object.
-        if !bucket.create(LOCK_FILE, Bytes::from(name.clone()))? && !holder.holds()? {
-            eprintln!("Looking whether another backup is still using {}.", bucket.place());
-            let found = bucket.get(LOCK_FILE)?;
-            for _ in 0..MOST_MISSED {
-                thread::sleep(RENEW_EVERY);
-                if bucket.get(LOCK_FILE)? != found {
-                    return Ok(None);
-                }
-            }
-            // Of two that take it over at once, the later write stands.
-            bucket.put(LOCK_FILE, name.into())?;
-            thread::sleep(RENEW_EVERY);
-            if !holder.holds()? {
-                return Ok(None);
-            }
+        let holder = Arc::new(Holder { bucket: bucket.clone(), name, writes: AtomicU64::new(0) });
+        if !holder.take()? {
+            return Ok(None);
         }
-        let ((stop, stopped), renewed) = (channel(), holder.clone());
+        let mut lease = Self { holder: holder.clone(), renewing: None };
+        holder.require_conditions()?;
+        let (stop, stopped) = channel();
         let renewing = thread::spawn(move || {
             while stopped.recv_timeout(RENEW_EVERY) == Err(RecvTimeoutError::Timeout) {
-                _ = renewed.renew();
+                _ = holder.require_held().and_then(|lock| holder.write_over(Some(&lock)));
             }
         });
-        Ok(Some(Self { holder, renewing: Some((stop, renewing)) }))
+        lease.renewing = Some((stop, renewing));
+        Ok(Some(lease))
     }
 
-    /// Fails if it has been taken over. This blocks.
-    pub fn renew(&self) -> Result<()> {
-        self.holder.renew()
+    /// Fails if it has ever been taken over. This blocks.
+    pub fn require_held(&self) -> Result<()> {
+        self.holder.require_held().map(drop)
     }
 }
 
@@ -92,7 +108,8 @@ impl Drop for Lease {
                 drop(stop);
                 _ = renewing.join();
             }
-            if self.holder.holds() == Ok(true) {
+            // If this comes late and removes a successor's lock, that one stops as if it had been taken over.
+            if self.require_held().is_ok() {
                 _ = self.holder.bucket.delete(&[LOCK_FILE.into()]);
             }
         })

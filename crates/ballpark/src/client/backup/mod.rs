@@ -4,11 +4,13 @@
 //! says what tables they make. Segments never change, so the versions share them, and each backup copies only the new ones.
 //! Its list is written last, in one step, so a backup that is broken off leaves every earlier one whole.
 //!
-//! - `place`: the files of a folder or a bucket, and `lease`: keeping two backups out of one bucket.
+//! - `place`: the files of a folder or a bucket.
+//! - `lease`: keeping two backups out of one bucket, and `objects`: why one that was taken over can do no harm.
 //! - `versions`: the lists, and which are pruned.
 //! - `save`, `restore`: the two commands.
 
 mod lease;
+mod objects;
 mod place;
 mod restore;
 mod save;

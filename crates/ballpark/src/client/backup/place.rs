@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{BackedUpSegment, Bucket, is_remote};
-use ballpark_storage::{Segment, SegmentId, Store, create_synced_folder, replace_file};
+use ballpark_lake::{Bucket, Found, is_remote};
+use ballpark_storage::{SegmentId, Store, create_synced_folder, replace_file};
 use bytes::Bytes;
 use tokio::task::block_in_place;
 
-use super::lease::Lease;
+use super::objects::{Objects, files_in};
 
 pub(super) const LOCK_FILE: &str = "backup.lock";
 
@@ -26,7 +26,7 @@ pub(super) enum Place {
 /// A place's segments and mask files, while one backup has it to itself. That removes the files which no list names.
 pub(super) enum Files {
     Folder { store: Box<Store>, _lock: File },
-    Bucket { bucket: Bucket, lease: Lease },
+    Bucket(Objects),
 }
 
 impl fmt::Display for Place {
@@ -47,26 +47,28 @@ impl Place {
     }
 
     /// `None` if there is no such file.
-    pub fn read(&self, name: &str) -> Result<Option<Bytes>> {
+    pub fn read(&self, name: &str) -> Result<Option<Found>> {
         match self {
             Self::Folder(dir) => match fs::read(dir.join(name)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
                 Err(error) => Err(Error::user(Code::BadBackup, format!("{self}/{name}: {error}"))),
-                Ok(bytes) => Ok(Some(bytes.into())),
+                Ok(bytes) => Ok(Some(Bytes::from(bytes).into())),
             },
             Self::Bucket(bucket) => block_in_place(|| bucket.get(name)),
         }
     }
 
-    /// The file is replaced in one step, and is durable when this returns.
-    pub fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
+    /// The file is replaced in one step, and is durable when this returns. Returns false if it is no longer as it was `found`,
+    /// which a folder's lock rules out.
+    pub fn replace(&self, name: &str, found: Option<&Found>, bytes: Bytes) -> Result<bool> {
         match self {
             Self::Folder(dir) => {
                 let (folder, name) = name.split_once('/').unwrap_or(("", name));
                 create_synced_folder(&dir.join(folder))?;
-                Ok(replace_file(&dir.join(folder), name, &bytes)?)
+                replace_file(&dir.join(folder), name, &bytes)?;
+                Ok(true)
             }
-            Self::Bucket(bucket) => block_in_place(|| bucket.put(name, bytes)),
+            Self::Bucket(bucket) => block_in_place(|| bucket.replace(name, found, bytes)),
         }
     }
 
@@ -118,10 +120,7 @@ impl Place {
                 })?;
                 Files::Folder { store: Store::open(dir)?.into(), _lock: lock }
             }
-            Self::Bucket(bucket) => {
-                let lease = block_in_place(|| Lease::take(bucket))?.ok_or_else(busy)?;
-                Files::Bucket { bucket: bucket.clone(), lease }
-            }
+            Self::Bucket(bucket) => Files::Bucket(block_in_place(|| Objects::take(bucket))?.ok_or_else(busy)?),
         }))
     }
 
@@ -145,15 +144,14 @@ impl Place {
 
 /// The size of each segment and mask file.
 pub(super) fn sizes_in(bucket: &Bucket) -> Result<HashMap<SegmentId, u64>> {
-    let objects = block_in_place(|| bucket.list(BackedUpSegment::FOLDER))?.into_iter();
-    Ok(objects.filter_map(|(name, bytes)| Some((BackedUpSegment::id_of(&name)?, bytes))).collect())
+    Ok(block_in_place(|| files_in(bucket))?.into_iter().map(|(id, _, bytes)| (id, bytes)).collect())
 }
 
 impl Files {
     pub fn ids(&self) -> Result<HashSet<SegmentId>> {
         match self {
             Self::Folder { store, .. } => Ok(store.list()?.iter().map(|kept| kept.id).collect()),
-            Self::Bucket { bucket, .. } => Ok(sizes_in(bucket)?.into_keys().collect()),
+            Self::Bucket(objects) => block_in_place(|| objects.ids()),
         }
     }
 
@@ -161,7 +159,7 @@ impl Files {
     pub fn is_sound(&self, id: SegmentId) -> bool {
         match self {
             Self::Folder { store, .. } => store.get(id).ok().flatten().is_some_and(|it| it.verify().is_ok()),
-            Self::Bucket { .. } => true,
+            Self::Bucket(_) => true,
         }
     }
 
@@ -169,10 +167,7 @@ impl Files {
     pub fn put(&self, id: SegmentId, bytes: Bytes) -> Result<()> {
         match self {
             Self::Folder { store, .. } => store.put(id, &bytes),
-            Self::Bucket { bucket, .. } => {
-                Segment::from_bytes(bytes.clone())?.verify()?;
-                bucket.put(&BackedUpSegment::name_of(id), bytes)
-            }
+            Self::Bucket(objects) => objects.put(id, bytes),
         }
     }
 
@@ -180,18 +175,14 @@ impl Files {
     pub fn require_still_alone(&self) -> Result<()> {
         match self {
             Self::Folder { .. } => Ok(()),
-            Self::Bucket { lease, .. } => block_in_place(|| lease.renew()),
+            Self::Bucket(objects) => block_in_place(|| objects.lease.require_held()),
         }
     }
 
     pub fn keep_only(&self, listed: &HashSet<SegmentId>) -> Result<()> {
-        let unlisted = &self.ids()? - listed;
-        self.require_still_alone()?;
         match self {
-            Self::Folder { store, .. } => unlisted.into_iter().try_for_each(|id| store.remove(id)),
-            Self::Bucket { bucket, .. } => block_in_place(|| {
-                bucket.delete(&Vec::from_iter(unlisted.into_iter().map(BackedUpSegment::name_of)))
-            }),
+            Self::Folder { store, .. } => (&self.ids()? - listed).into_iter().try_for_each(|id| store.remove(id)),
+            Self::Bucket(objects) => block_in_place(|| objects.keep_only(listed)),
         }
     }
 }

@@ -49,8 +49,10 @@ type Unread = BTreeMap<String, Error>;
 pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Options) -> Result<()> {
     let place = Place::new(&place)?;
     let files = place.lock_to_write()?;
-    let (earlier, mut sound) = (place.newest()?, HashSet::new());
-    let (mut backup, failure) = loop {
+    let mut sound = HashSet::new();
+    let (backup, failure) = loop {
+        let (earlier, earlier_file) = place.newest()?.unzip();
+        files.require_still_alone()?;
         let mut backup = list(client).await?;
         let restores = std::mem::take(&mut backup.unfinished_restores);
         require_own_place(client, &place, (&backup, earlier.as_ref()), moved)?;
@@ -61,34 +63,27 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
             let advice = format!("run it again, or give it up with DROP TABLE {}", quoted(&note));
             return Err(Error::user(Code::Busy, format!("a restore from {place} has not ended; {advice}")));
         }
-        // What a backup that failed has left may be all that fills the disk.
-        place.prune(&files, earlier.as_ref(), &backup, keep_days)?;
+        // What a backup that failed has left may be all that fills the disk. In a bucket, a list of it may yet arrive.
+        if let Place::Folder(_) = place {
+            place.prune(&files, earlier.as_ref(), &backup, keep_days)?;
+        }
         let copied = tokio::select! {
             copied = copy_all(client, &backup, &files, &mut sound) => copied,
             never = pin(client, backup.snapshot) => match never {},
         };
-        match copied {
-            Ok(unread) => {
-                let failure = leave_out(unread, &mut backup, earlier.as_ref())?;
-                break (backup, failure);
-            }
+        let failure = match copied {
+            Ok(unread) => leave_out(unread, &mut backup, earlier.as_ref())?,
             // The pin was lost, or the log has gone too far on. Most of what it fetched is in the next one too.
-            Err(error) if error.code == Code::SnapshotGone => {}
+            Err(error) if error.code == Code::SnapshotGone => continue,
             Err(error) => return Err(error),
+        };
+        require_files(&place, &files, &backup)?;
+        (backup.made, backup.workers) = (Some(now()), None);
+        // If a backup that was paused has added its version meanwhile, this one has to follow that.
+        if place.add(&files, &backup, earlier.as_ref().zip(earlier_file.as_ref()))? {
+            break (backup, failure);
         }
     };
-
-    // Workers that were given other credentials or another endpoint may have written somewhere else.
-    let there = files.ids()?;
-    if let Some(id) = file_ids(&backup)?.into_iter().find(|id| !there.contains(id)) {
-        return Err(Error::user(
-            Code::BadBackup,
-            format!("{place} lacks segment {id}, which was copied there"),
-        ));
-    }
-    (backup.made, backup.workers) = (Some(now()), None);
-    files.require_still_alone()?;
-    place.add(&backup, earlier.as_ref())?;
     let versions = place.prune(&files, Some(&backup), &backup, keep_days)?;
     let rows = thousands(backup.tables.iter().map(|table| table.rows).sum::<u64>());
     println!("Backed up {} tables and {rows} rows, as of snapshot {}.", backup.tables.len(), backup.snapshot);
@@ -96,6 +91,14 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
         println!("{place} has {versions} versions, which `ballpark restore --list` shows.");
     }
     failure.map_or(Ok(()), Err)
+}
+
+/// Workers that were given other credentials or another endpoint may have written somewhere else.
+fn require_files(place: &Place, files: &Files, backup: &Backup) -> Result<()> {
+    let there = files.ids()?;
+    let Some(id) = file_ids(backup)?.into_iter().find(|id| !there.contains(id)) else { return Ok(()) };
+    files.require_still_alone()?;
+    Err(Error::user(Code::BadBackup, format!("{place} lacks segment {id}, which was copied there")))
 }
 
 /// A cluster that was lost and started afresh must not come to prune the only copy of what it had.
@@ -184,17 +187,19 @@ async fn copy_all(
     due.retain(|(id, _)| !(sound.contains(id) && there.contains(id)));
     due.sort_by_key(|(id, _)| there.contains(id));
     let bar = ProgressBar::new(due.len() as u64).with_finish(ProgressFinish::AndClear);
-    if let Files::Bucket { bucket, .. } = &**files {
+    let mut unread = Unread::new();
+    if let Files::Bucket(objects) = &**files {
         due.retain(|(id, _)| !there.contains(id));
         bar.set_length(due.len() as u64);
-        match have_workers_copy(client, backup, bucket, &due, &bar).await {
+        let (with_spares, plain): (Due, Due) = due.iter().partition(|(id, _)| objects.needs_spare(*id));
+        match have_workers_copy(client, backup, &objects.bucket, &plain, &bar).await {
             Err(error) if error.code == Code::Forbidden => {
                 eprintln!("The files go through this machine, since {}.", error.message)
             }
-            outcome => return outcome,
+            outcome => (unread, due) = (outcome?, with_spares),
         }
     }
-    let unread = Mutex::new(BTreeMap::new());
+    let unread = Mutex::new(unread);
     let due = due.into_iter().filter(|(_, table)| !unread.lock().contains_key(*table));
     let copy = async |(id, table)| {
         (id, table, copy(client, backup.snapshot, (id, there.contains(&id)), files.clone()).await)

@@ -10,6 +10,7 @@ use std::time::UNIX_EPOCH;
 use arrow::temporal_conversions::timestamp_s_to_datetime;
 use ballpark_cluster::{BackedUpTable, Backup};
 use ballpark_error::{Code, Error, Result};
+use ballpark_lake::Found;
 use ballpark_storage::SegmentId;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,15 +37,16 @@ pub(super) fn file_ids(backup: &Backup) -> Result<Vec<SegmentId>> {
 }
 
 impl Place {
-    /// `None` if it has no backup.
-    pub fn newest(&self) -> Result<Option<Backup>> {
-        self.list(Backup::LIST_FILE)
+    /// With the file that it was read from. `None` if it has no backup.
+    pub fn newest(&self) -> Result<Option<(Backup, Found)>> {
+        let file = self.read(Backup::LIST_FILE)?;
+        file.map(|file| Ok((self.parse(Backup::LIST_FILE, &file.bytes)?, file))).transpose()
     }
 
     /// The newest, unless another is named.
     pub fn version(&self, version: Option<u64>) -> Result<Backup> {
         if let Some(version) = version
-            && self.newest().ok().flatten().is_none_or(|newest| newest.snapshot != version)
+            && self.newest().ok().flatten().is_none_or(|(newest, _)| newest.snapshot != version)
         {
             let absent = || format!("{self} has no version {version}; --list shows those that it has");
             let list = self.list(&format!("{FOLDER}/{}", file_name(version)))?;
@@ -52,7 +54,7 @@ impl Place {
         }
         let absent =
             || Error::user(Code::BadBackup, format!("{self}/{}: there is no backup here", Backup::LIST_FILE));
-        self.newest()?.ok_or_else(absent)
+        self.list(Backup::LIST_FILE)?.ok_or_else(absent)
     }
 
     /// The numbers of the versions before the `newest`, in order.
@@ -63,15 +65,21 @@ impl Place {
     }
 
     /// Makes this the newest version. It takes the place of the `newest` one if that is of the same snapshot.
-    pub fn add(&self, backup: &Backup, newest: Option<&Backup>) -> Result<()> {
-        if let Some(newest) = newest.filter(|newest| newest.snapshot != backup.snapshot)
-            && let Some(list) = self.read(Backup::LIST_FILE)?
-        {
-            self.write(&format!("{FOLDER}/{}", file_name(newest.snapshot)), list)?;
+    /// Returns false if another backup has written a list since that one was read.
+    pub fn add(&self, files: &Files, backup: &Backup, newest: Option<(&Backup, &Found)>) -> Result<bool> {
+        if let Some((newest, file)) = newest.filter(|(newest, _)| newest.snapshot != backup.snapshot) {
+            let name = format!("{FOLDER}/{}", file_name(newest.snapshot));
+            let found = self.read(&name)?;
+            files.require_still_alone()?;
+            if !self.replace(&name, found.as_ref(), file.bytes.clone())? {
+                return Ok(false);
+            }
         }
         let mut fields = serde_json::to_value(backup).map_err(Error::bug)?;
         fields[CHECKSUM] = checksum(&fields).into();
-        self.write(Backup::LIST_FILE, serde_json::to_vec_pretty(&fields).map_err(Error::bug)?.into())
+        let list = serde_json::to_vec_pretty(&fields).map_err(Error::bug)?;
+        files.require_still_alone()?;
+        self.replace(Backup::LIST_FILE, newest.map(|(_, file)| file), list.into())
     }
 
     /// Removes the versions that are too old, and then the files that neither another version nor the `coming` one has.
@@ -142,10 +150,13 @@ impl Place {
     }
 
     fn list(&self, name: &str) -> Result<Option<Backup>> {
+        self.read(name)?.map(|file| self.parse(name, &file.bytes)).transpose()
+    }
+
+    fn parse(&self, name: &str, bytes: &[u8]) -> Result<Backup> {
         let unusable =
             |why: &dyn std::fmt::Display| Error::user(Code::BadBackup, format!("{self}/{name}: {why}"));
-        let Some(bytes) = self.read(name)? else { return Ok(None) };
-        let mut list: serde_json::Value = serde_json::from_slice(&bytes).map_err(|error| unusable(&error))?;
+        let mut list: serde_json::Value = serde_json::from_slice(bytes).map_err(|error| unusable(&error))?;
         if list["format"] != Backup::FORMAT {
             let (theirs, ours) = (&list["format"], Backup::FORMAT);
             return Err(unusable(&format!("it is in format {theirs}, and this Ballpark reads {ours}")));
@@ -155,7 +166,7 @@ impl Place {
             let advice = format!("if it was edited on purpose, remove its `{CHECKSUM}`");
             return Err(unusable(&format!("it is damaged; use another backup, or {advice}")));
         }
-        serde_json::from_value(list).map(Some).map_err(|error| unusable(&error))
+        serde_json::from_value(list).map_err(|error| unusable(&error))
     }
 }
 
