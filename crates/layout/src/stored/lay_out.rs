@@ -30,6 +30,7 @@ use super::folder::About;
 use super::follow::Follower;
 use super::forward::{NewFile, Outbox};
 use super::join::Seeker;
+use super::read::RENEW_AFTER;
 use super::wishes::{Order, Work};
 use crate::LayoutStore;
 use crate::seek::Lane;
@@ -121,8 +122,10 @@ async fn grant_wishes(
                     if error.is_transient() && error.code != Code::NoRoom && failures < MOST_FAILURES {
                         stored.wishes.lock().put_back(work, order);
                     } else {
-                        stored.wishes.lock().give_up(&order.join);
-                        drop(order);
+                        let order = stored.wishes.lock().give_up(work, order);
+                        if error.code == Code::NoRoom {
+                            remove_outdated(node, order, outbox.clone()).await;
+                        }
                     }
                     sleep(if error.code == Code::NoRoom { WAIT_FOR_ROOM } else { WAIT_AFTER_FAILURE }).await;
                 }
@@ -164,6 +167,16 @@ async fn lay_out(
         distrust(node, ids).await;
     }
     outcome.map(|()| left)
+}
+
+/// A file that there is no room to replace would keep its partner's deleted values for as long as tasks read it.
+async fn remove_outdated(node: &Arc<LayoutStore>, order: Order, outbox: Arc<Outbox>) {
+    let pass = Pass { node: node.clone(), runtime: Handle::current(), order, lane: Lane::Reserved, outbox };
+    let remove = move || {
+        pass.remove_outdated();
+        Ok(())
+    };
+    _ = blocking(remove).await;
 }
 
 /// Fetches the files that other holders have made, and returns the segments that none of them is laying out. Those are
@@ -250,6 +263,21 @@ impl Pass {
             }
         }
         Ok(())
+    }
+
+    /// One from before its table was dealt goes at any age, since its room may do for the dealt one.
+    fn remove_outdated(&self) {
+        let (Order { join, columns, segments, .. }, stored) = (&self.order, &self.node.stored);
+        let judge = self.edge(columns.clone());
+        for ((segment, _), (at, taken)) in segments.iter().cartesian_product(columns.iter().enumerate()) {
+            let overdue = match stored.files.find(segment.file_id(), taken.identity) {
+                Some(file) => (file.made.elapsed() > RENEW_AFTER).then_some(file.name),
+                None => stored.find_undealt(join, segment, taken),
+            };
+            if let Some(name) = overdue.filter(|it| judge.standing(segment, at, it.mark) != Standing::Current) {
+                stored.files.remove(name);
+            }
+        }
     }
 
     /// For files that are patched, and for a segment that is too large for a pass.

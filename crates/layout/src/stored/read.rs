@@ -23,7 +23,7 @@ use crate::LayoutStore;
 use crate::seek::Spent;
 
 /// A file that is being patched is made again at this age, since it has values that the partner has deleted.
-const RENEW_AFTER: Duration = Duration::from_secs(3600);
+pub(super) const RENEW_AFTER: Duration = Duration::from_secs(3600);
 
 /// A task counts as seeking if more than this share of its rows have no side files.
 const MUCH: f64 = 0.1;

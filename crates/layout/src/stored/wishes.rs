@@ -201,8 +201,11 @@ impl Wishes {
     }
 
     /// For a join that cannot be laid out as things are. The next task that reads it wishes again.
-    pub fn give_up(&mut self, join: &Join) {
-        self.0.remove(join);
+    /// Returns the order, with all the other segments that were due for the same work.
+    pub fn give_up(&mut self, work: Work, mut order: Order) -> Order {
+        let wishes = self.0.remove(&order.join).into_iter().flat_map(|wanted| wanted.segments.into_values());
+        order.segments.extend(wishes.filter(|it| it.is_due_for(work)).map(|it| (it.segment, it.holders)));
+        order
     }
 
     /// A wish keeps its segment's file on the disk, so it also ends once the worker would not `keep` that.
