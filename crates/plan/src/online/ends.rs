@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::f64::consts::PI;
+use std::iter::successors;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_catalog::LongestText;
@@ -17,7 +18,7 @@ use datafusion::logical_expr::{Case, Cast, Expr, Operator, TryCast, lit};
 
 use super::monotone::stored_integer;
 use super::scope::Scope;
-use super::zeros::{is_a_floor, outcome_at_zero};
+use super::zeros::{Test, is_a_floor, outcome_at_zero};
 
 pub const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.
@@ -50,15 +51,14 @@ impl Summed {
     /// Of what one row adds.
     pub fn ends(&self, spans: &Spans, scope: &Scope) -> Ends {
         let unit = 10f64.powi(self.scale as i32);
-        let known = Vec::from_iter(self.filter.clone().map(|filter| (filter, true)));
-        let ends =
-            map(Reckoner { scope, spans, known: &known }.ends(&self.value), |end| (end - self.offset) * unit);
+        let known = &Known { passed: self.filter.as_ref(), ..Known::default() };
+        let ends = map(Reckoner { scope, spans, known }.ends(&self.value), |end| (end - self.offset) * unit);
         if self.is_squared { (0.0, size(ends).powi(2)) } else { ends }
     }
 }
 
 pub fn ends_of(value: &Expr, spans: &Spans, scope: &Scope) -> Ends {
-    Reckoner { scope, spans, known: &[] }.ends(value)
+    Reckoner { scope, spans, known: &Known::default() }.ends(value)
 }
 
 /// Ends that an answer may show as its bounds, from a way of working ends out.
@@ -78,8 +78,29 @@ pub fn showable(scope: &Scope, ends: impl Fn(&Scope) -> Option<Ends>) -> Option<
 struct Reckoner<'a> {
     scope: &'a Scope,
     spans: &'a Spans,
-    /// Tests, each with whether it holds wherever the value is worked out.
-    known: &'a [(Expr, bool)],
+    known: &'a Known<'a>,
+}
+
+/// How tests have gone wherever a value is worked out. It copies none, since a CASE may have thousands of branches, and an
+/// operand that is itself such a CASE.
+#[derive(Default)]
+struct Known<'a> {
+    /// With one, the tests are values that it is compared with.
+    operand: Option<&'a Expr>,
+    /// The branches before this one.
+    failed: &'a [(Box<Expr>, Box<Expr>)],
+    passed: Option<&'a Expr>,
+    outer: Option<&'a Known<'a>>,
+}
+
+impl<'a> Known<'a> {
+    /// Its own tests, each with whether it holds. That an operand is not one value says next to nothing of a constant, and
+    /// asking would take a walk through the operand for each pair of branches.
+    fn tests_of(&'a self, value: &Expr) -> impl Iterator<Item = (Test<'a>, bool)> + use<'a> {
+        let failed = if self.operand.is_some() && !value.any_column_refs() { &[] } else { self.failed };
+        let tests = failed.iter().map(|(test, _)| (&**test, false)).chain(self.passed.map(|it| (it, true)));
+        tests.map(|(test, holds)| (self.operand.map_or(Test::Condition(test), |it| Test::Equal(it, test)), holds))
+    }
 }
 
 impl Reckoner<'_> {
@@ -91,18 +112,16 @@ impl Reckoner<'_> {
     }
 
     /// Asks about each branch that is not NULL, knowing how the tests went that lead to it.
-    fn of_branches<T>(self, case: &Case, ask: impl Fn(Reckoner, &Expr) -> T) -> Vec<T> {
-        let (mut known, mut answers) = (self.known.to_vec(), Vec::new());
-        let tested = case.when_then_expr.iter().map(|(test, then)| (Some(test), then));
-        for (test, value) in tested.chain(case.else_expr.iter().map(|value| (None, value))) {
-            let test = test.map(|test| case.expr.clone().map_or(*test.clone(), |of| (*of).eq(*test.clone())));
-            known.extend(test.map(|test| (test, true)));
-            if !value.as_literal().is_some_and(|it| it.is_null()) {
-                answers.push(ask(Reckoner { known: &known, ..self }, value));
-            }
-            known.last_mut().into_iter().for_each(|last| last.1 = false);
-        }
-        answers
+    fn of_branches<T>(self, case: &Case, ask: impl Fn(Reckoner, &Expr) -> T) -> impl Iterator<Item = T> {
+        let tested = case.when_then_expr.iter().map(|(test, then)| (Some(&**test), then));
+        let all = tested.chain(case.else_expr.iter().map(|value| (None, value))).enumerate();
+        all.filter(|(_, (_, value))| !value.as_literal().is_some_and(|it| it.is_null())).map(
+            move |(at, (passed, value))| {
+                let (operand, failed) = (case.expr.as_deref(), &case.when_then_expr[..at]);
+                let known = &Known { operand, failed, passed, outer: Some(self.known) };
+                ask(Reckoner { known, ..self }, value)
+            },
+        )
     }
 
     fn unrounded(self, expr: &Expr) -> Ends {
@@ -135,7 +154,7 @@ impl Reckoner<'_> {
             }
             Expr::Negative(value) => map(self.ends(value), |end| -end),
             Expr::Case(case) => {
-                self.of_branches(case, |it, value| it.ends(value)).into_iter().reduce(either).unwrap_or(NULL)
+                self.of_branches(case, |it, value| it.ends(value)).reduce(either).unwrap_or(NULL)
             }
             Expr::ScalarFunction(call) => self.called(call.name(), &call.args),
             _ => self.scope.span(expr).unwrap_or(UNBOUNDED),
@@ -229,10 +248,8 @@ impl Reckoner<'_> {
             ("date_part", [part, time]) => self.part_of(part, time).map_or(UNBOUNDED, |it| rounded(it, 0.0)),
             ("quotient", [left, right]) => {
                 // That of integers by zero is NULL.
-                let mut known = self.known.to_vec();
-                known.extend(
-                    (!self.scope.type_of(right).is_floating()).then(|| (right.clone().not_eq(lit(0)), true)),
-                );
+                let test = (!self.scope.type_of(right).is_floating()).then(|| right.clone().not_eq(lit(0)));
+                let known = Known { passed: test.as_ref(), outer: Some(self.known), ..Known::default() };
                 rounded(Reckoner { known: &known, ..self }.combined(left, Operator::Divide, right), 0.0)
             }
             ("character_length" | "octet_length" | "strpos", [text, ..]) => {
@@ -260,7 +277,7 @@ impl Reckoner<'_> {
                 let is_whole = c == d && c.fract() == 0.0
                     || matches!(exponent, Expr::Cast(cast) if self.scope.type_of(&cast.expr).is_integer());
                 let (low, high) = first();
-                let has_floor = |&(test, holds): &(&Expr, bool)| holds && is_a_floor(test, base, self.scope);
+                let has_floor = |&(test, holds): &(Test, bool)| holds && is_a_floor(test, base, self.scope);
                 let low = if self.tests_of(base).iter().any(has_floor) { low.max(0.0) } else { low };
                 if !is_whole && low < 0.0 {
                     return UNBOUNDED;
@@ -387,23 +404,21 @@ impl Reckoner<'_> {
     }
 
     /// The tests that may bear on a value, each with whether it holds.
-    fn tests_of(&self, value: &Expr) -> Vec<(&Expr, bool)> {
+    fn tests_of(&self, value: &Expr) -> Vec<(Test<'_>, bool)> {
         // A row with no partner has passed none of the partner's tests, so they tell only of what is NULL there.
         let tables = self.scope.facts_of(self.scope.inputs_of(value));
         let own =
             tables.filter(|facts| !facts.optional || is_strict(value)).flat_map(|facts| &facts.predicates);
-        let stated = own.chain(&self.scope.joint_predicates).map(|test| (test, true));
-        stated.chain(self.known.iter().map(|(test, holds)| (test, *holds))).collect()
+        let stated = own.chain(&self.scope.joint_predicates).map(|test| (Test::Condition(test), true));
+        stated.chain(successors(Some(self.known), |it| it.outer).flat_map(|it| it.tests_of(value))).collect()
     }
 
     /// Whether the query, or a stored range, keeps it from being zero.
     fn shuns_zero(self, value: &Expr) -> bool {
         let is_never_negative = |part| self.scope.span(part).is_some_and(|(low, _)| low >= 0.0);
-        if self
-            .tests_of(value)
-            .iter()
-            .any(|&(test, holds)| outcome_at_zero(test, value, self.scope) == Some(!holds))
-            || self.scope.span(value).is_some_and(|(low, high)| low > 0.0 || high < 0.0)
+        let turns_away = |(test, holds): (Test, bool)| outcome_at_zero(test, value, self.scope) == Some(!holds);
+        if self.scope.span(value).is_some_and(|(low, high)| low > 0.0 || high < 0.0)
+            || self.tests_of(value).into_iter().any(turns_away)
         {
             return true;
         }
@@ -414,7 +429,7 @@ impl Reckoner<'_> {
             (Expr::Cast(cast), _) if !self.rounds(value, &cast.expr) => self.shuns_zero(&cast.expr),
             (Expr::Negative(value), _) => self.shuns_zero(value),
             (Expr::Case(case), _) => {
-                !self.of_branches(case, |it, value| it.shuns_zero(value)).contains(&false)
+                self.of_branches(case, |it, value| it.shuns_zero(value)).all(|shuns| shuns)
             }
             (_, Some((a, Operator::Plus, b))) if is_never_negative(a) && is_never_negative(b) => {
                 self.shuns_zero(a) || self.shuns_zero(b)

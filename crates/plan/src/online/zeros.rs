@@ -10,13 +10,25 @@ use super::scope::Scope;
 
 const ZERO: Ends = (0.0, 0.0);
 
+#[derive(Clone, Copy)]
+pub enum Test<'a> {
+    Condition(&'a Expr),
+    /// A CASE's operand, and the value that one branch compares it with.
+    Equal(&'a Expr, &'a Expr),
+}
+
 /// Whether `test` holds wherever `value` is zero, or nowhere. `None` if that is not known.
-pub fn outcome_at_zero(test: &Expr, value: &Expr, scope: &Scope) -> Option<bool> {
-    AtZero { value: sized_like(value, scope), scope }.outcome(test, false)
+pub fn outcome_at_zero(test: Test, value: &Expr, scope: &Scope) -> Option<bool> {
+    let at_zero = AtZero { value: sized_like(value, scope), scope };
+    match test {
+        Test::Condition(test) => at_zero.outcome(test, false),
+        Test::Equal(left, right) => at_zero.compared(left, Operator::Eq, right, false),
+    }
 }
 
 /// Whether `test` holds of no negative `value`.
-pub fn is_a_floor(test: &Expr, value: &Expr, scope: &Scope) -> bool {
+pub fn is_a_floor(test: Test, value: &Expr, scope: &Scope) -> bool {
+    let Test::Condition(test) = test else { return false };
     let is_floor = |side: &Expr, op: Option<Operator>, floor: &Expr| {
         matches!(op, Some(Operator::Gt | Operator::GtEq))
             && plain(side, scope) == plain(value, scope)
