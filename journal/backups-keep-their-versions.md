@@ -21,8 +21,40 @@ That is not `--allow-source`, since every loader may have those places read.
 
 A restore is an import whose files are segments. It so gets the readers' queue, their retries and the new cluster's partitions with no code of its own. Adopting the files as they are would save rebuilding them, but a file holds its own id, and the same cluster may still have it.
 
-A bucket has no locks, and a backup removes the files that no list names. So it holds an object that it rewrites every 2 s, and checks it before it removes or replaces anything. A holder that is paused between that check and its removal could still remove a file that its successor has just found there. The successor looks for all its files once more before it writes its list, which narrows that and does not close it.
-One that is paused just before it writes its own list would put that in the place of its successor's. Writing `backup.json` on the condition of its ETag would close the second.
+A bucket has no locks, and a backup removes the files that no list names. So it holds an object that it rewrites every 2 s, and checks it before it removes or replaces anything.
+That alone left a race, which the next section closes.
+
+## A backup that is paused
+
+A holder can be paused between its check and its request, and be taken over. A test that holds back each write of a backup in turn showed two ways to lose by that. Its late `backup.json` took the place of its successor's.
+And its late removal took files that the successor had found there and listed, which an `UNDROP` or a `RESTORE` had brought back.
+
+S3 and Azure take `If-Match` and `If-None-Match` on a write, and Google's store a generation. The `object_store` crate offers those, and no condition on a removal.
+
+**Lists and the lock** are now written only over what their writer read. That is not enough by itself: a late list is accepted until its successor has written one, and the successor used to begin by removing unlisted files, which are just that list's.
+So in a bucket nothing is removed before the backup's own list is in. If a late list gets in first, the successor follows it with its own. The price is that what failed backups leave stays until one succeeds.
+
+**A removal** can arrive at any later time, so the name that it has in hand must never be relied on again.
+
+| Option | |
+|---|---|
+| Look once more before writing the list | This was the first design. It only narrows the race. |
+| Remove only what the cluster can never bring back | No notice is needed, but `--keep-days 0` would keep a dropped table for a day, and a catalog can be rolled back. |
+| Copy each file aside before removing it | It copies every pruned byte, and clearing what a killed backup set aside is the same race again. |
+| Write a notice first, and have a successor that needs a named file fail | A draft did so. Nothing tells a kill from a pause, so the notice of a killed backup failed every later one. |
+| **Write a notice first, and have that successor write a spare under a new name** | Two more small requests for each backup that removes files. A restore looks for a spare only if the file is missing. |
+
+The lists keep their format. A successor writes the usual name too, so an earlier release can restore its version unless the late removal did arrive.
+
+**Stores without conditions.** Some refuse the headers, and some ignore them. So a backup that has taken the lock makes two writes that must be refused, and stops with a message if either is not.
+
+**What is left.**
+
+- A killed removal's notice stays in `removals/`. It may be deleted while no backup runs or is paused.
+- A late copy to `versions/` can bring back the list of a version that `--keep-days 0` has just pruned. A restore of that fails for a missing file, and the next such backup prunes it again.
+- A removal that timed out, and was sent again with success, is taken never to arrive afterwards. A backup of an earlier release writes no notice.
+- A list goes in one request, since the crate has no condition on an upload in parts. A very long one on a slow link needs a higher `AWS_TIMEOUT`.
+- All this ran only against a mock of S3.
 
 ## Does the time fall with the workers?
 

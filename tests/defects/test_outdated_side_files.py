@@ -14,7 +14,7 @@ def test_side_files_that_cannot_be_dealt_for_lack_of_room_do_not_keep_a_deleted_
 
     cluster.manage("down")
     # They fit, and leave no room for another.
-    percent = 102 * size(earlier) / size(cluster.dir.glob("data/worker-0/segments/*"))
+    percent = 1 + 100 * size(earlier) // size(cluster.dir.glob("data/worker-0/segments/*"))
     cluster.variables["BALLPARK_PROJECTION_BUDGET"] = str(percent)
     cluster.manage("up")
     cluster.sql(DEAL)
