@@ -3,6 +3,9 @@
 //! Closing the connection would leave open whether a change was committed. So its cancel is a request of its own,
 //! and the statement's last update says which of the two came first.
 
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
 use async_stream::try_stream;
 use ballpark_error::{Code, Error, Result};
 use futures::future::{OptionFuture, pending};
@@ -18,12 +21,25 @@ use super::update::{State, Update};
 
 type Updates = BoxStream<'static, Result<Update>>;
 
+/// All the presses so far, counted in the signal's handler. The runtime hears of one later, perhaps after a reply that came later.
+static PRESSES: AtomicUsize = AtomicUsize::new(0);
+
 /// Counts the presses since it was made. None is missed for want of somebody who waits for it at that moment.
 #[derive(Clone)]
-pub struct CtrlC(watch::Receiver<usize>);
+pub struct CtrlC {
+    counted: watch::Receiver<usize>,
+    presses_before: usize,
+}
 
 impl CtrlC {
     pub fn listen() -> Result<Self> {
+        static COUNTING: LazyLock<Result<()>> = LazyLock::new(|| {
+            // SAFETY: adding to an atomic number is allowed in a handler.
+            unsafe { signal_hook_registry::register(SIGINT as i32, || _ = PRESSES.fetch_add(1, SeqCst)) }?;
+            Ok(())
+        });
+        let presses_before = PRESSES.load(SeqCst);
+        COUNTING.clone()?;
         let (mut presses, (count, counted)) = (signal(SignalKind::interrupt())?, watch::channel(0));
         tokio::spawn(async move {
             loop {
@@ -33,11 +49,15 @@ impl CtrlC {
                 }
             }
         });
-        Ok(Self(counted))
+        Ok(Self { counted, presses_before })
+    }
+
+    fn presses(&self) -> usize {
+        PRESSES.load(SeqCst) - self.presses_before
     }
 
     pub async fn pressed(&self, times: usize) {
-        _ = self.0.clone().wait_for(|count| *count >= times).await;
+        _ = self.counted.clone().wait_for(|&count| count.max(self.presses()) >= times).await;
     }
 
     /// For work that may be dropped at any point. It does not begin after a press.
@@ -51,10 +71,11 @@ impl CtrlC {
 
     /// After a press, the command dies of the signal. That alone makes a shell stop its own script.
     pub fn pass_on(&self, outcome: Result<()>) -> Result<()> {
-        if *self.0.borrow() > 0 {
+        // From here on a press ends the command by itself, so none can come between the look and the exit.
+        // SAFETY: the default action runs no code of ours.
+        _ = unsafe { nix::sys::signal::signal(SIGINT, SigHandler::SigDfl) };
+        if self.presses() > 0 {
             _ = outcome.as_ref().inspect_err(|error| super::shell::complain(error));
-            // SAFETY: the default action runs no code of ours.
-            _ = unsafe { nix::sys::signal::signal(SIGINT, SigHandler::SigDfl) };
             _ = raise(SIGINT);
         }
         outcome
