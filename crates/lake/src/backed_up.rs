@@ -39,7 +39,9 @@ impl BackedUpSegment {
     pub fn files_in(bucket: &Bucket, folder: &str) -> Result<Vec<(SegmentId, String, u64)>> {
         let id_of = |name: &str| name.strip_suffix(Self::SUFFIX)?.split('.').next()?.parse().ok();
         let files = bucket.list(folder)?.into_iter();
-        Ok(files.filter_map(|(name, bytes)| Some((id_of(&name)?, format!("{folder}/{name}"), bytes))).collect())
+        Ok(files
+            .filter_map(|(name, bytes)| Some((id_of(&name)?, format!("{folder}/{name}"), bytes)))
+            .collect())
     }
 
     /// An entry is the segment's id, then those of its mask files, then its map of columns if it has one.

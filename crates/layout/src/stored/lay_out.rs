@@ -274,7 +274,8 @@ impl Pass {
                 Some(file) => (file.made.elapsed() > RENEW_AFTER).then_some(file.name),
                 None => stored.find_undealt(join, segment, taken),
             };
-            if let Some(name) = overdue.filter(|it| judge.standing(segment, at, it.mark) != Standing::Current) {
+            if let Some(name) = overdue.filter(|it| judge.standing(segment, at, it.mark) != Standing::Current)
+            {
                 stored.files.remove(name);
             }
         }

@@ -99,7 +99,9 @@ impl<'a> Known<'a> {
     fn tests_of(&'a self, value: &Expr) -> impl Iterator<Item = (Test<'a>, bool)> + use<'a> {
         let failed = if self.operand.is_some() && !value.any_column_refs() { &[] } else { self.failed };
         let tests = failed.iter().map(|(test, _)| (&**test, false)).chain(self.passed.map(|it| (it, true)));
-        tests.map(|(test, holds)| (self.operand.map_or(Test::Condition(test), |it| Test::Equal(it, test)), holds))
+        tests.map(|(test, holds)| {
+            (self.operand.map_or(Test::Condition(test), |it| Test::Equal(it, test)), holds)
+        })
     }
 }
 
@@ -416,7 +418,8 @@ impl Reckoner<'_> {
     /// Whether the query, or a stored range, keeps it from being zero.
     fn shuns_zero(self, value: &Expr) -> bool {
         let is_never_negative = |part| self.scope.span(part).is_some_and(|(low, _)| low >= 0.0);
-        let turns_away = |(test, holds): (Test, bool)| outcome_at_zero(test, value, self.scope) == Some(!holds);
+        let turns_away =
+            |(test, holds): (Test, bool)| outcome_at_zero(test, value, self.scope) == Some(!holds);
         if self.scope.span(value).is_some_and(|(low, high)| low > 0.0 || high < 0.0)
             || self.tests_of(value).into_iter().any(turns_away)
         {

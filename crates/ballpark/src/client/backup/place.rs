@@ -120,7 +120,9 @@ impl Place {
                 })?;
                 Files::Folder { store: Store::open(dir)?.into(), _lock: lock }
             }
-            Self::Bucket(bucket) => Files::Bucket(block_in_place(|| Objects::take(bucket))?.ok_or_else(busy)?),
+            Self::Bucket(bucket) => {
+                Files::Bucket(block_in_place(|| Objects::take(bucket))?.ok_or_else(busy)?)
+            }
         }))
     }
 
@@ -181,7 +183,9 @@ impl Files {
 
     pub fn keep_only(&self, listed: &HashSet<SegmentId>) -> Result<()> {
         match self {
-            Self::Folder { store, .. } => (&self.ids()? - listed).into_iter().try_for_each(|id| store.remove(id)),
+            Self::Folder { store, .. } => {
+                (&self.ids()? - listed).into_iter().try_for_each(|id| store.remove(id))
+            }
             Self::Bucket(objects) => block_in_place(|| objects.keep_only(listed)),
         }
     }
