@@ -139,19 +139,19 @@ def test_a_list_that_arrives_during_the_next_backup_has_its_files_and_is_kept(cl
     place = f"s3://lake/open/late-{is_first}"
     if not is_first:
         back_up(cluster, place)
-    wanted = [remake(cluster, "t", 2)]
+    wanted, complaints = [remake(cluster, "t", 2)], []
     with slow_backup(cluster, bucket, place, is_list) as slow:
         wanted.insert(0, remake(cluster, "t", 3))
 
         def let_it_in_first(request):
             if request.method == "PUT" and is_list(request) and not slow.may_go.is_set():
-                assert "has taken over" in slow.finish()
+                complaints.append(slow.finish())
             return slow.answer(request)
 
         bucket.fault = let_it_in_first
         # The next one waits until the lock has missed its renewals.
         back_up(cluster, place)
-    assert slow.process.returncode == 1
+    assert "has taken over" in complaints[0]
     assert [restored(cluster, place, "t", it) for it in versions(cluster, place)[:2]] == wanted
 
 

@@ -22,7 +22,7 @@ pub fn outcome_at_zero(test: Test, value: &Expr, scope: &Scope) -> Option<bool> 
     let at_zero = AtZero { value: sized_like(value, scope), scope };
     match test {
         Test::Condition(test) => at_zero.outcome(test, false),
-        Test::Equal(left, right) => at_zero.compared(left, Operator::Eq, right, false),
+        Test::Equal(left, right) => at_zero.compared(at_zero.side(left), Operator::Eq, right, false),
     }
 }
 
@@ -46,6 +46,14 @@ struct AtZero<'a> {
     scope: &'a Scope,
 }
 
+/// What one side of a comparison can be in those rows.
+#[derive(Clone, Copy)]
+struct Side<'a> {
+    expr: &'a Expr,
+    span: Option<Ends>,
+    may_be_null: bool,
+}
+
 impl AtZero<'_> {
     /// A test that may be NULL can be said to hold nowhere, unless it `is_negated`: so does its opposite.
     fn outcome(&self, test: &Expr, is_negated: bool) -> Option<bool> {
@@ -56,10 +64,14 @@ impl AtZero<'_> {
                 let decisive = *op == Operator::Or;
                 if sides.contains(&Some(decisive)) { Some(decisive) } else { sides[0].and(sides[1]) }
             }
-            Expr::BinaryExpr(BinaryExpr { left, op, right }) => self.compared(left, *op, right, is_negated),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                self.compared(self.side(left), *op, right, is_negated)
+            }
             Expr::InList(among) => {
                 let is_negated = is_negated || among.negated;
-                let equals = |item| self.compared(&among.expr, Operator::Eq, item, is_negated);
+                // What is sought may be as long as the list.
+                let sought = self.side(&among.expr);
+                let equals = |item| self.compared(sought, Operator::Eq, item, is_negated);
                 let each: Vec<_> = among.list.iter().map(equals).collect();
                 let is_among = each.contains(&Some(true));
                 (is_among || !each.contains(&None)).then_some(is_among != among.negated)
@@ -68,7 +80,7 @@ impl AtZero<'_> {
         }
     }
 
-    fn compared(&self, left: &Expr, op: Operator, right: &Expr, is_negated: bool) -> Option<bool> {
+    fn compared(&self, left: Side, op: Operator, right: &Expr, is_negated: bool) -> Option<bool> {
         let op = match op {
             Operator::IsDistinctFrom | Operator::IsNotDistinctFrom => {
                 let are_equal = self.compared(left, Operator::Eq, right, true)?;
@@ -78,27 +90,25 @@ impl AtZero<'_> {
         };
         let is = |side: &Expr, part: &Expr| self.scope.uncast(side) == self.scope.uncast(part);
         if let Some((a, Operator::Minus, b)) = arithmetic(self.value)
-            && (is(left, a) && is(right, b) || is(left, b) && is(right, a))
+            && (is(left.expr, a) && is(right, b) || is(left.expr, b) && is(right, a))
         {
             return holds(op, 0.0);
         }
-        let ((a, b), (c, d)) = (self.span(left)?, self.span(right)?);
+        let right = self.side(right);
+        let ((a, b), (c, d)) = left.span.zip(right.span)?;
         let (low, high) = (a - d, b - c);
         let outcome = holds(op, low)?;
         let is_alike = [high, low.max(0.0).min(high)].iter().all(|&it| holds(op, it) == Some(outcome));
-        let may_be_null = self.may_be_null(left) || self.may_be_null(right);
+        let may_be_null = left.may_be_null || right.may_be_null;
         (is_alike && !(may_be_null && (outcome || is_negated))).then_some(outcome)
     }
 
-    fn span(&self, side: &Expr) -> Option<Ends> {
-        if self.is_zero(side) {
-            return Some(ZERO);
+    fn side<'e>(&self, expr: &'e Expr) -> Side<'e> {
+        if self.is_zero(expr) {
+            return Side { expr, span: Some(ZERO), may_be_null: false };
         }
-        self.scope.span(side).filter(|(low, high)| low.is_finite() && high.is_finite())
-    }
-
-    fn may_be_null(&self, side: &Expr) -> bool {
-        !self.is_zero(side) && self.scope.may_be_null(side)
+        let span = self.scope.span(expr).filter(|(low, high)| low.is_finite() && high.is_finite());
+        Side { expr, span, may_be_null: self.scope.may_be_null(expr) }
     }
 
     /// So are the value's multiples.
