@@ -77,7 +77,7 @@ That run found six questions still without intervals, by mistakes that were then
 **Worse:** the exact answer against the market takes four times as long, since each row goes through a `CASE` of thousands of branches. That of a bid's total, and of a mean beside `arg_max`, takes about twice as long.
 
 **What broke in the full tests.** A window with 5,000 partitions and a NULL among them was planned for minutes. Its key had become a `CASE` within a `CASE`, whose cost grows as the square:
-0.4 s for 250 partitions, 0.9 for 500 and 3.0 for 1,000. Such a query now runs exactly. The likely cause is that `plan/online/ends` copies a `CASE`'s operand for each branch, which was not mended, and may be what slows the query against the market.
+0.4 s for 250 partitions, 0.9 for 500 and 3.0 for 1,000. Such a query now runs exactly. The likely cause is that `plan/online/ends` copies a `CASE`'s operand for each branch, which was [confirmed and mended later](bugs/a-case-copied-its-operand.md).
 
 ## What still has none
 

@@ -27,4 +27,4 @@ Both writes now go into one entry (`write/keys/keyed_write`). `test_a_load_that_
 ## The first full run
 
 Two tests of `test_beyond_memory.py` failed, for one cause: a window with 5,000 partitions was written into its plan, and a coordinator of 512 MiB grew to 50 GB. [That is now bounded](../second-questions.md#measured).
-The likely root, a `CASE` whose operand is copied for each branch, is not mended.
+The likely root, a `CASE` whose operand is copied for each branch, was [mended later](../bugs/a-case-copied-its-operand.md).

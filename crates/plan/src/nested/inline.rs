@@ -39,10 +39,10 @@ use crate::{Avoided, ExactPlan, OnlinePlan, Statement, paths, values};
 
 /// A list or a CASE travels with every task.
 const MOST_VALUES: usize = 30_000;
-/// Several keys, or a NULL among them, make one key that is a long CASE itself, and planning copies that for each row.
-const MOST_COPIED_PARTS: usize = 2_500_000;
-/// A copied part takes up to about 256 bytes that nothing counts, so together they may take a sixteenth of the memory.
-const MEMORY_FOR_A_COPIED_PART: usize = 4 << 10;
+/// Several keys, or a NULL among them, make one key that is a long CASE itself. This bounds its parts times the rows.
+const MOST_COMPARED_PARTS: usize = 2_500_000;
+/// Nothing counts the memory of a plan, so a small node takes fewer.
+const MEMORY_FOR_A_COMPARED_PART: usize = 4 << 10;
 /// A window over fewer rows is soon taken exactly.
 const LEAST_ROWS: u64 = 100_000;
 const TOO_MANY_KEYS: &str = "its subquery or window has a value for each of too many keys; store those values as a table, and join that";
@@ -401,7 +401,9 @@ fn columns_by(keys: &[(Expr, usize)], rows: &RecordBatch, nulls_match: bool) -> 
             Ok(TreeNodeRecursion::Continue)
         })?;
     }
-    if parts * rows.num_rows() > MOST_COPIED_PARTS.min(ballpark_memory::total() / MEMORY_FOR_A_COPIED_PART) {
+    if parts * rows.num_rows()
+        > MOST_COMPARED_PARTS.min(ballpark_memory::total() / MEMORY_FOR_A_COMPARED_PART)
+    {
         return exec_err!("its keys are too many");
     }
     let column = |at: usize| match &key {
