@@ -40,6 +40,7 @@ mod throttle;
 mod unread;
 mod update;
 mod waiting;
+mod warming;
 mod write;
 
 use std::sync::Arc;
@@ -99,6 +100,7 @@ pub struct Queries {
     throttle: throttle::Throttle,
     seeking: seeking::Seeking,
     stand_ins: stand_ins::StandIns,
+    warming: Arc<warming::Warming>,
     undelivered: Undelivered,
     unread: Arc<unread::Ledger>,
     nonces: Arc<nonces::Nonces>,
@@ -131,6 +133,7 @@ impl Queries {
             throttle: throttle::Throttle::new(peers.budget()),
             seeking: seeking::Seeking::new(peers.budget()),
             stand_ins: stand_ins::StandIns::default(),
+            warming: Arc::default(),
             undelivered: Undelivered::default(),
             unread: Arc::default(),
             nonces: Arc::default(),
@@ -327,6 +330,7 @@ impl QueryEngine {
             outer: None,
             unchecked,
             wishing: Default::default(),
+            warm_up: None,
             caller: caller.clone(),
         };
         let query = match planning {

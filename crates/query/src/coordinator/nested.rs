@@ -106,6 +106,7 @@ impl Run {
             replanned: None,
             unchecked: None,
             wishing: self.wishing.clone(),
+            warm_up: None,
             outer: Some(Outer { block, reports: reports.clone() }),
             caller: self.caller.clone(),
         };

@@ -27,6 +27,7 @@ use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
 use super::{QueryRequest, State, Technique};
+use super::warming::WarmUp;
 use crate::QueryEngine;
 
 /// After so many keys of one query have turned out to repeat, no more are tried.
@@ -50,6 +51,8 @@ pub(super) struct Run {
     pub unchecked: Option<UncheckedRead>,
     /// Shared with its blocks.
     pub wishing: WishingWorkers,
+    /// For when it has ended uncancelled.
+    pub warm_up: Option<WarmUp>,
 }
 
 pub(super) enum Ending {
@@ -274,6 +277,9 @@ impl Run {
             ending => ending?,
         };
         self.wishing.let_finish(&self.engine.peers, &self.publisher.bookmark().query_id);
+        if let Some(warm_up) = self.warm_up.take() {
+            engine.queries.warming.begin(warm_up, &engine.queries.dispatcher);
+        }
         if matches!(ending, Ending::Exact(_)) {
             self.note_usable(&mut analysis);
         }

@@ -22,6 +22,7 @@ use super::online::Online;
 use super::run::Run;
 use super::seeking::Reads;
 use super::throttle::Permit;
+use super::warming::WarmUp;
 use crate::task::{Fanout, Job, Layout, Progress, Stage, StageAccumulator};
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
@@ -98,7 +99,11 @@ impl Online<'_> {
             };
             match progress {
                 None => {
-                    engine.queries.seeking.learn(&reads, accumulator.effort() - before);
+                    let effort = accumulator.effort() - before;
+                    engine.queries.seeking.learn(&reads, effort);
+                    if let Some(warm_up) = WarmUp::after(&stage, effort, &layout, &self.supplies) {
+                        self.run.warm_up = Some(warm_up);
+                    }
                     self.run.wishing.extend(accumulator.take_wishing());
                     if fanout.priority() != stage.priority {
                         self.note_turn();

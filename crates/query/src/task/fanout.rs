@@ -54,6 +54,11 @@ impl Dispatcher {
         Self { peers: peers.clone(), scheduler, pool, memory: Arc::new(memory), digests: Digests::default() }
     }
 
+    /// For work that nobody waits for. It takes no turn ahead of other work, and its lateness is held against no worker.
+    pub fn apart(&self) -> Self {
+        Self { scheduler: Scheduler::default().within(self.peers.budget()).into(), ..self.clone() }
+    }
+
     /// Whether a worker is silent, or has lately been far slower than the others.
     pub fn is_ailing(&self, worker: &Address) -> bool {
         self.scheduler.is_shunned(worker) || self.peers.is_silent(worker)
@@ -117,14 +122,17 @@ pub struct Fanout {
 
 impl Fanout {
     pub fn new(dispatcher: &Dispatcher, supplies: &Arc<Supplies>, stage: Arc<Stage>, layout: Layout) -> Self {
-        let partitions = layout.partitions();
-        let role = if partitions.len() > MAX_CHILDREN && layout.workers().nth(MAX_CHILDREN).is_some() {
-            let holders = partitions.into_iter().map(|it| (it, layout.holders(it, |_| true))).collect_vec();
+        let role = if Self::has_a_tree(&layout) {
+            let holders = layout.partitions().into_iter().map(|it| (it, layout.holders(it, |_| true))).collect_vec();
             Role::Root(tree::branches(&holders, |worker| dispatcher.is_ailing(worker)))
         } else {
             Role::Direct
         };
         Self::in_role(role, dispatcher, supplies, stage, layout)
+    }
+
+    pub fn has_a_tree(layout: &Layout) -> bool {
+        layout.partitions().len() > MAX_CHILDREN && layout.workers().nth(MAX_CHILDREN).is_some()
     }
 
     /// For the node that has been sent a branch.

@@ -204,6 +204,20 @@ impl Layout {
         }
     }
 
+    /// One layout for each copy, in which a partition has a single holder. So no task of it can go to another.
+    pub fn at_each_holder(&self, reachable: impl Fn(&str) -> bool) -> Vec<Self> {
+        let holders = self.shares.keys().map(|&it| (it, self.holders(it, &reachable))).collect_vec();
+        let copy = |copy: usize| {
+            let chosen = holders.iter().filter_map(|(partition, all)| Some((*partition, all.get(copy)?)));
+            let mut layout = self.narrowed(chosen.clone().map(|(partition, _)| partition));
+            for (share, (_, holder)) in layout.shares.values_mut().zip(chosen) {
+                Arc::make_mut(share).holders.retain(|(it, _)| it == holder);
+            }
+            layout
+        };
+        (0..holders.iter().map(|(_, all)| all.len()).max().unwrap_or(0)).map(copy).collect()
+    }
+
     /// What the node that merges a branch is sent.
     pub(super) fn of_branch(&self, Branch { readers, .. }: &Branch) -> Self {
         let named = readers.iter().filter_map(|(partition, reader)| Some((*partition, reader.clone()?)));
@@ -425,6 +439,17 @@ mod tests {
         quotes.pop();
         let sizes = deliver(&looking_up(&[&quotes, &tariffs]), &Digests::default(), &worker);
         assert!(matches!(sizes[..], [..200, 40_000..100_000]), "{sizes:?}");
+    }
+
+    #[test]
+    fn each_holder_in_reach_is_the_only_one_of_its_partition_in_one_layout() {
+        let held = |partition, holders: [&str; 3]| Lot { holders: holders.map(Into::into).into(), ..lot(Some(partition), 3) };
+        let layout = reading([held(4, ["a", "b", "c"]), held(9, ["c", "d", "a"])], None);
+        let holders = |layout: &Layout| {
+            layout.partitions().iter().map(|&it| format!("{it}{}", layout.holders(it, |_| true).join(""))).join(" ")
+        };
+        let copies = layout.at_each_holder(|holder| holder != "b");
+        assert_eq!(copies.iter().map(holders).collect_vec(), ["4a 9c", "4c 9d", "9a"]);
     }
 
     #[test]
