@@ -11,6 +11,7 @@ use ballpark_execute::{Contender, Extent, Focus, Stop, Totals, disagreement};
 use ballpark_finalize::{Answer, Asked, USABLE};
 use ballpark_layout::stored::Terms;
 use ballpark_plan::{OnlinePlan, Source};
+use ballpark_scheduler::fairness::Share;
 use ballpark_scheduler::pool::Priority;
 use ballpark_scheduler::scatter::TASK_COST;
 use ballpark_shuffle::ripple::Ripple;
@@ -352,12 +353,13 @@ impl<'a> Online<'a> {
 
     pub fn describe(&self, job: Job, cost_per_row: f64) -> Arc<Stage> {
         let engine = &self.run.engine;
+        let is_a_turn = self.rank() != self.priority;
         Arc::new(Stage {
             query_id: self.run.publisher.bookmark().query_id.clone(),
             run: self.id,
             worker_plan: Arc::new(self.plan.worker_plan.clone()),
             priority: self.rank(),
-            share: self.run.urgent.share(),
+            share: if is_a_turn { Share::NOBODY } else { self.run.urgent.share() },
             age: self.run.urgent.age(),
             task_cost: if matches!(job, Job::Rounds { .. }) {
                 self.rounds

@@ -251,7 +251,8 @@ impl Work for Assignment {
     }
 
     fn set_priority(&mut self, priority: Priority) {
-        Arc::make_mut(&mut self.stage).priority = priority;
+        let stage = Arc::make_mut(&mut self.stage);
+        (stage.priority, stage.share) = (priority, priority.share());
     }
 
     /// A branch takes as long as its longest task, and is never packed with another.

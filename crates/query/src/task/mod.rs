@@ -53,7 +53,8 @@ pub struct Stage {
     pub worker_plan: Arc<WorkerPlan>,
     pub job: Job,
     pub priority: Priority,
-    /// Whose query it is, whatever its priority.
+    /// Whose query it is, whatever its priority. A starved query's turn is nobody's, so that even its own user's queries pass
+    /// a task of it that has run for long. All the analysts may share one token.
     pub share: Share,
     /// The query's, when the stage began.
     pub age: Duration,

@@ -4,6 +4,9 @@
 //! background stage that has waited long takes a *turn*: what is left of it is sent again, ahead of everything.
 //! A coordinator gives one turn at a time, in order of asking, and rests after each.
 //!
+//! A turn is not cut short, since a task that is withdrawn loses its work, and a long one might then never end. But its tasks
+//! are nobody's in the workers' [pools](crate::pool), so after a second every query passes one.
+//!
 //! Most saturation is brief, as after an outage, and a turn taken then keeps every analyst in the backlog waiting
 //! for longer. So a query gets none while it is young.
 //!
