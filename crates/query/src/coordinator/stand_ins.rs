@@ -45,6 +45,9 @@ const PARTITIONS_FOR_EACH: usize = 64;
 /// A spare is not needed yet, so it is made only for slowness that has lasted longer, and that is an exception: that of one
 /// worker, or of one in so many.
 const SPARE_AFTER: Duration = Duration::from_secs(5);
+/// With three copies it takes a second slow holder. Two slow machines share few partitions, but each healthy worker that is
+/// late for some seconds shares some with a slow one.
+const SPARE_BESIDE_TWO_AFTER: Duration = Duration::from_secs(20);
 const WORKERS_FOR_EACH_SLOW: usize = 10;
 /// A larger partition would drive the tables that are looked up out of the cache.
 const MOST_BYTES: u64 = CACHE_BYTES / 2;
@@ -91,8 +94,8 @@ impl StandIns {
             return;
         }
         let most_slow = (newest.workers.len() / WORKERS_FOR_EACH_SLOW).max(1);
-        let long_slow =
-            if slow.len() <= most_slow { dispatcher.scheduler.slow_for(SPARE_AFTER) } else { [].into() };
+        let long_slow = [SPARE_AFTER, SPARE_BESIDE_TWO_AFTER]
+            .map(|time| if slow.len() <= most_slow { dispatcher.scheduler.slow_for(time) } else { [].into() });
         // Twice what the slow workers hold with two copies, since partitions are spread unevenly.
         let most_spares = 4 * of as usize * most_slow / newest.workers.len().max(1);
         let most = (of as usize / PARTITIONS_FOR_EACH).max(2);
@@ -105,8 +108,7 @@ impl StandIns {
                 continue;
             }
             let fast = holders.iter().filter(|holder| !slow.contains(*holder)).collect_vec();
-            let is_short =
-                fast.is_empty() || fast.len() == 1 && holders.iter().any(|it| long_slow.contains(it));
+            let is_short = fast.is_empty() || needs_a_spare(&holders, &long_slow);
             if is_short && !is_overloaded && !stand_ins.contains_key(&(of, partition)) {
                 let spare_for = fast.first().copied().cloned();
                 let alike = stand_ins.values().filter(|it| it.spare_for.is_some() == spare_for.is_some());
@@ -133,6 +135,12 @@ impl StandIns {
             }
         }
     }
+}
+
+/// Whether all its holders but one have been slow for long: as the first set has if they are two, and else as the second.
+fn needs_a_spare(holders: &[Address], long_slow: &[HashSet<Address>; 2]) -> bool {
+    let long_slow = &long_slow[usize::from(holders.len() > 2)];
+    holders.len() > 1 && holders.iter().filter(|it| !long_slow.contains(*it)).count() == 1
 }
 
 async fn until_idle(mut stages: watch::Receiver<usize>) {
@@ -204,6 +212,15 @@ impl StandIn {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_worker_that_is_late_for_some_seconds_earns_a_partition_of_three_copies_no_spare() {
+        let long_slow = [&["slow", "slow too", "late"][..], &["slow", "slow too"]];
+        let long_slow = long_slow.map(|all| all.iter().map(|&it| it.into()).collect());
+        let needs = |all: &[&str]| needs_a_spare(&all.iter().map(|&it| it.into()).collect_vec(), &long_slow);
+        assert!(needs(&["slow", "well"]) && needs(&["well", "late"]) && needs(&["slow", "well", "slow too"]));
+        assert!(!needs(&["slow", "late", "well"]) && !needs(&["slow", "well", "well too"]) && !needs(&["well"]));
+    }
 
     #[tokio::test]
     async fn fetching_lasts_while_any_stage_is_out_and_no_longer() {
