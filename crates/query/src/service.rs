@@ -74,8 +74,8 @@ impl Deref for TaskRunner {
 }
 
 impl SegmentReaders for TaskRunner {
-    fn note_arrival(&self, segment: Located) {
-        self.stored.note_arrival(segment);
+    fn note_arrival(&self, segment: Located, is_cached: bool) {
+        self.stored.note_arrival(segment, is_cached);
     }
 
     fn lately_read(&self) -> LatelyRead {

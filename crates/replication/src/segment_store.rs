@@ -18,8 +18,8 @@ pub const CACHE_BYTES: u64 = 4 << 30;
 
 /// Whoever reads a worker's segments, and keeps something beside them.
 pub trait SegmentReaders: Send + Sync {
-    /// The worker has been given this segment, and its holders may have more to go with it.
-    fn note_arrival(&self, segment: Located);
+    /// The worker has been given this segment, and its holders may have more to go with it. A cached one is only for queries.
+    fn note_arrival(&self, segment: Located, is_cached: bool);
 
     fn lately_read(&self) -> LatelyRead;
 }
@@ -77,9 +77,9 @@ impl SegmentStore {
         tokio::join!(self.scrub(), self.scrub_mirror(), self.trim_cache(), self.builds.tidy());
     }
 
-    pub(crate) fn note_arrival(&self, segment: Located) {
+    pub(crate) fn note_arrival(&self, segment: Located, is_cached: bool) {
         if let Some(readers) = self.readers() {
-            readers.note_arrival(segment);
+            readers.note_arrival(segment, is_cached);
         }
     }
 

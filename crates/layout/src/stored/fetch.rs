@@ -2,6 +2,7 @@
 //!
 //! That is done for every segment that comes from another worker: by repair, by rebalancing or for a stand-in. No copy
 //! waits for it, and no failure is tried again. A worker also does it before it lays a segment out by itself.
+//! Queries have set off a stand-in's, so that needs [consent](super::consent), and a cancel stops it.
 //!
 //! A file is of use only with a log of its partner's changes since it was made, so a worker that has no such log takes
 //! the sender's. What comes is checked as a worker's own files are: its id when it is opened, and its checksums when read.
@@ -24,17 +25,17 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::claims::by_holder;
 use super::folder::About;
 use super::follow;
 use crate::LayoutStore;
 
-/// Segments come many at a time, and a holder is asked about them together.
-const GATHER_FOR: Duration = Duration::from_millis(200);
 const LIST_WITHIN: Duration = Duration::from_secs(2);
 const SEND_WITHIN: Duration = Duration::from_secs(20);
+/// By then a stand-in that no query has needed is forgotten.
+const WAIT_FOR_CONSENT: Duration = Duration::from_secs(120);
 
 /// Say which side files you have for these segments.
 #[derive(Serialize, Deserialize)]
@@ -99,14 +100,24 @@ pub(super) fn routes(router: Router, node: &Arc<LayoutStore>) -> Router {
 
 /// Runs for as long as the worker does.
 pub(super) async fn follow_arrivals(node: &Arc<LayoutStore>) {
-    let (segments, noted) = &node.stored.arrivals;
-    loop {
-        noted.notified().await;
-        sleep(GATHER_FOR).await;
-        let mut segments = std::mem::take(&mut *segments.lock());
-        segments.iter_mut().for_each(|it| it.holders.retain(|holder| *holder != node.address));
-        side_files(node, &segments, |_| true).await;
-    }
+    let (consent, [kept, cached]) = (&node.stored.consent, &node.stored.arrivals);
+    let for_copies = async {
+        loop {
+            side_files(node, &kept.next(&node.address).await, |_| true).await;
+        }
+    };
+    let for_stand_ins = async {
+        loop {
+            let segments = cached.next(&node.address).await;
+            while timeout(WAIT_FOR_CONSENT, consent.until_given()).await.is_ok() {
+                tokio::select! {
+                    () = side_files(node, &segments, |_| true) => break,
+                    () = consent.until_lapsed() => {}
+                }
+            }
+        }
+    };
+    tokio::join!(for_copies, for_stand_ins);
 }
 
 /// Fetches the wanted files for which this worker has none. The holder that answers first is asked first.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::arrivals::Arrivals;
 use super::claims::Claims;
 use super::consent::Consent;
 use super::deal::Dealing;
@@ -47,8 +48,8 @@ pub struct StoredEdges {
     pub(super) wished: Notify,
     pub consent: Consent,
     pub(super) claims: Claims,
-    /// The segments that have come from other workers, whose side files have yet to.
-    pub(super) arrivals: (Mutex<Vec<Located>>, Notify),
+    /// Of the segments that it keeps, and of those that it has only cached.
+    pub(super) arrivals: [Arrivals; 2],
     /// As the last task that read side files named them.
     pub(super) coordinators: Mutex<Arc<[String]>>,
     /// What side files may take, as a multiple of the worker's segments. It is unknown until a task has said.
@@ -99,9 +100,8 @@ impl StoredEdges {
     }
 
     /// Has a segment's side files fetched too, in the background.
-    pub fn note_arrival(&self, segment: Located) {
-        self.arrivals.0.lock().push(segment);
-        self.arrivals.1.notify_one();
+    pub fn note_arrival(&self, segment: Located, is_cached: bool) {
+        self.arrivals[usize::from(is_cached)].note(segment);
     }
 
     /// Those that tasks have lately read here with side files.

@@ -17,11 +17,13 @@
 //! by_value   the same rows in the order of a column that is often searched
 //! lay_out    the background work
 //! forward    sending new files to a segment's other holders
+//! arrivals   the segments whose files are yet to be fetched
 //! fetch      getting files from a segment's other holders
 //! carry      making a compaction's new files from the old
 //! show       what SHOW PROJECTIONS says of it all
 //! ```
 
+mod arrivals;
 mod by_value;
 mod carry;
 mod claims;

@@ -236,7 +236,7 @@ pub fn routes(router: Router, node: &Arc<SegmentStore>) -> Router {
             // They come from slow workers, and must leave places for the small files that this worker's own tasks wait for.
             for some in segments.chunks(FETCHES_AT_ONCE / 4) {
                 node.prefetch(some).await?;
-                some.iter().for_each(|segment| node.note_arrival(segment.clone()));
+                some.iter().for_each(|segment| node.note_arrival(segment.clone(), true));
             }
             Ok(())
         }))
@@ -297,7 +297,7 @@ impl SegmentStore {
             None => download(&self.peers, &located).await?,
         };
         self.in_turn(turn, move |node| node.put(id, &bytes, is_optional)).await?;
-        self.note_arrival(located);
+        self.note_arrival(located, false);
         Ok(())
     }
 
