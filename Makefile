@@ -49,7 +49,7 @@ QUICK_FLAGS := --profile quick --workspace --locked
 .PHONY: build check quick wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
 .PHONY: python-tools test-steps $(addprefix test-,$(LAYOUTS)) test-serial test-wide test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
 .PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-corrections bench-fairness bench-feed bench-import bench-joins bench-laying-out bench-load bench-lookup
-.PHONY: bench-usable
+.PHONY: bench-usable bench-warming
 .PHONY: bench-bursts bench-by-value bench-everyday bench-limits bench-masks bench-pricing bench-questions bench-rounds bench-rows bench-scan bench-segments bench-trickle bench-workers fuzz
 
 build:
@@ -179,6 +179,9 @@ bench: build tools
 # Needs root. For other runs: make bench-cold COLD="--events 3e6 --wide"
 bench-cold: build tools
 	.tools/venv/bin/python tests/bench_cold.py $(COLD)
+
+bench-warming: build tools
+	.tools/venv/bin/python tests/bench_warming.py
 
 bench-arrivals: build tools
 	.tools/venv/bin/python tests/bench_arrivals.py 400e6 $(or $(LAYOUT),auto)

@@ -1,5 +1,7 @@
 """A partition whose holders are all slow."""
 
+import contextlib
+import itertools
 import subprocess
 import sys
 from collections.abc import Callable
@@ -57,3 +59,23 @@ def test_a_partition_with_one_fast_holder_is_copied_before_that_one_fails(up: Ca
             cluster.check(SQL)
         finally:
             slowing.terminate()
+
+
+def test_under_a_merge_tree_every_holder_of_a_large_partition_deals_it(up: Callable[[str], Cluster]) -> None:
+    cluster = up("--workers 36 --copies 3 --partitions 64 --worker-flag=--threads=1")
+    others = ", ".join(f"i % {7 + number} AS c{number}" for number in range(8))
+    rows = f"SELECT IF(i < 1200000, 0, i) AS id, hash(i) % 60000 AS v, {others} FROM range(1600000) r(i)"
+    cluster.load("t", rows, "--shard-key id")
+    cluster.sql("CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM t")
+    # A holder that is silent at the moment is passed over, and one set of columns is not warmed twice.
+    columns = itertools.cycle(range(8))
+
+    def have_all_dealt() -> bool:
+        cluster.last(f"SELECT SUM(v + c{next(columns)}) FROM t", until=0.25)
+        with contextlib.suppress(FileNotFoundError):
+            files = cluster.dir.glob("data/*/side/*.side")
+            return len({file.parent for file in files if file.stat().st_size > 500_000}) >= 3
+        return False
+
+    eventually(have_all_dealt, 180)
+    cluster.check("SELECT c0, SUM(v) FROM t GROUP BY 1")
