@@ -35,7 +35,10 @@ def ask(cluster: LocalCluster, name: str) -> None:
     while cluster.cpu() - earlier > 0.3:
         earlier = cluster.cpu()
         time.sleep(1.5)
-    print(f"{name:24}{took:6.2f} s{answered - before:8.2f} core-s, and {cluster.cpu() - answered:6.2f} afterwards", flush=True)
+    print(
+        f"{name:24}{took:6.2f} s{answered - before:8.2f} core-s, and {cluster.cpu() - answered:6.2f} afterwards",
+        flush=True,
+    )
 
 
 def bench(cluster: LocalCluster, lost: int) -> None:
