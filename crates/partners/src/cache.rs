@@ -83,11 +83,15 @@ impl Pinned {
 impl Partners {
     /// The codes that are kept by row take a quarter as much again, and then go to nameless files in this folder.
     pub fn within(bytes: usize, folder: &Path) -> Self {
+        Self::with_codes_within(bytes, bytes / 4, folder)
+    }
+
+    pub fn with_codes_within(bytes: usize, code_bytes: usize, folder: &Path) -> Self {
         let (array_bytes, interest) = (bytes / 3 * 2, Interest::default());
         Self {
             arrays: Remembered::within(array_bytes),
             indexes: Remembered::within(bytes / 3),
-            by_row: ByRow::within(bytes / 4, folder.into()).into(),
+            by_row: ByRow::within(code_bytes, folder.into()).into(),
             array_bytes,
             interest,
         }

@@ -16,8 +16,10 @@ use itertools::Itertools;
 
 const KEYS: i64 = 120_000;
 const ROWS: u32 = 70_000;
-/// The codes take 2.8 MB, and may then have one of memory.
-const SCARCE_BYTES: usize = 4 << 20;
+/// The codes take 2.8 MB.
+const SCARCE_BYTES: usize = 1 << 20;
+/// The arrays always have this. A full cache evicts at moments of its own, and the codes of an evicted array are made anew.
+const AMPLE_BYTES: usize = 1 << 30;
 
 type Values = [Option<i64>; 2];
 
@@ -98,7 +100,8 @@ fn check((rows, keys): &(Rows, Vec<i64>), partner: impl Fn(i64) -> Option<Values
 #[test]
 fn codes_beyond_their_memory_are_read_from_files_with_no_key() {
     let folder = tempfile::tempdir().unwrap();
-    let (segments, partners) = (tables(folder.path()), Partners::within(SCARCE_BYTES, folder.path()));
+    let partners = Partners::with_codes_within(AMPLE_BYTES, SCARCE_BYTES, folder.path());
+    let segments = tables(folder.path());
     let (widened, _) = std::iter::repeat_with(|| ask(&partners, &segments)).nth(5).unwrap();
     for (name, segment) in widened.iter().enumerate() {
         let selections = selections(segment);
@@ -117,9 +120,10 @@ fn codes_serve_the_versions_before_and_after_small_corrections_and_are_made_agai
         true => Some([Some(key % 31).filter(|_| key % 3 != 0), Some(-key)]),
         false => (key < KEYS).then(|| values_of(key)),
     };
-    for bytes in [SCARCE_BYTES, 1 << 30] {
+    for bytes in [SCARCE_BYTES, AMPLE_BYTES] {
         let folder = tempfile::tempdir().unwrap();
-        let (first, partners) = (tables(folder.path()), Partners::within(bytes, folder.path()));
+        let partners = Partners::with_codes_within(AMPLE_BYTES, bytes, folder.path());
+        let first = tables(folder.path());
         let version = |done: i64| {
             let (stored, mut all, mut mask) = (&first[1][0], Rows::new(), Mask::default());
             all.push(stored, 0..KEYS as u32);
@@ -145,15 +149,14 @@ fn codes_serve_the_versions_before_and_after_small_corrections_and_are_made_agai
         }
         checked(2, &running);
 
-        // With scarce memory the arrays are evicted at moments of the cache's choosing, and each time the askings count anew.
-        let (mut made, mut askings) = (0, 0..50);
-        while made < 4 && askings.next().is_some() {
+        let mut made = 0;
+        for _ in 0..5 {
             let (widened, more) = ask(&partners, &versions[4]);
             checked(100, &widened);
             partners.tidy();
             made += more;
         }
-        assert!(made >= 4, "only {made} segments had their codes made again");
+        assert_eq!(made, 4);
         checked(100, &ask(&partners, &versions[4]).0);
         checked(2, &running);
     }
