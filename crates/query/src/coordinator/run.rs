@@ -26,8 +26,8 @@ use super::nested::{Nested, Outer};
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
-use super::{QueryRequest, State, Technique};
 use super::warming::WarmUp;
+use super::{QueryRequest, State, Technique};
 use crate::QueryEngine;
 
 /// After so many keys of one query have turned out to repeat, no more are tried.

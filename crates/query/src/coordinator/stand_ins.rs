@@ -94,8 +94,9 @@ impl StandIns {
             return;
         }
         let most_slow = (newest.workers.len() / WORKERS_FOR_EACH_SLOW).max(1);
-        let long_slow = [SPARE_AFTER, SPARE_BESIDE_TWO_AFTER]
-            .map(|time| if slow.len() <= most_slow { dispatcher.scheduler.slow_for(time) } else { [].into() });
+        let long_slow = [SPARE_AFTER, SPARE_BESIDE_TWO_AFTER].map(|time| {
+            if slow.len() <= most_slow { dispatcher.scheduler.slow_for(time) } else { [].into() }
+        });
         // Twice what the slow workers hold with two copies, since partitions are spread unevenly.
         let most_spares = 4 * of as usize * most_slow / newest.workers.len().max(1);
         let most = (of as usize / PARTITIONS_FOR_EACH).max(2);
@@ -219,7 +220,9 @@ mod tests {
         let long_slow = long_slow.map(|all| all.iter().map(|&it| it.into()).collect());
         let needs = |all: &[&str]| needs_a_spare(&all.iter().map(|&it| it.into()).collect_vec(), &long_slow);
         assert!(needs(&["slow", "well"]) && needs(&["well", "late"]) && needs(&["slow", "well", "slow too"]));
-        assert!(!needs(&["slow", "late", "well"]) && !needs(&["slow", "well", "well too"]) && !needs(&["well"]));
+        assert!(
+            !needs(&["slow", "late", "well"]) && !needs(&["slow", "well", "well too"]) && !needs(&["well"])
+        );
     }
 
     #[tokio::test]

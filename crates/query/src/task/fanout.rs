@@ -123,7 +123,8 @@ pub struct Fanout {
 impl Fanout {
     pub fn new(dispatcher: &Dispatcher, supplies: &Arc<Supplies>, stage: Arc<Stage>, layout: Layout) -> Self {
         let role = if Self::has_a_tree(&layout) {
-            let holders = layout.partitions().into_iter().map(|it| (it, layout.holders(it, |_| true))).collect_vec();
+            let holders =
+                layout.partitions().into_iter().map(|it| (it, layout.holders(it, |_| true))).collect_vec();
             Role::Root(tree::branches(&holders, |worker| dispatcher.is_ailing(worker)))
         } else {
             Role::Direct

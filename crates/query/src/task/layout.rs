@@ -443,10 +443,17 @@ mod tests {
 
     #[test]
     fn each_holder_in_reach_is_the_only_one_of_its_partition_in_one_layout() {
-        let held = |partition, holders: [&str; 3]| Lot { holders: holders.map(Into::into).into(), ..lot(Some(partition), 3) };
+        let held = |partition, holders: [&str; 3]| Lot {
+            holders: holders.map(Into::into).into(),
+            ..lot(Some(partition), 3)
+        };
         let layout = reading([held(4, ["a", "b", "c"]), held(9, ["c", "d", "a"])], None);
         let holders = |layout: &Layout| {
-            layout.partitions().iter().map(|&it| format!("{it}{}", layout.holders(it, |_| true).join(""))).join(" ")
+            layout
+                .partitions()
+                .iter()
+                .map(|&it| format!("{it}{}", layout.holders(it, |_| true).join("")))
+                .join(" ")
         };
         let copies = layout.at_each_holder(|holder| holder != "b");
         assert_eq!(copies.iter().map(holders).collect_vec(), ["4a 9c", "4c 9d", "9a"]);
