@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import itertools
 import json
 import os
 import signal
@@ -544,12 +545,16 @@ def test_lists_of_texts_are_sorted_across_workers_and_pass_over_nulls(start):
 def test_a_starved_querys_turn_does_not_stop_its_own_users_other_queries(up):
     log = "info,ballpark_scheduler::scatter=debug"
     cluster = up("--workers 1 --partitions 2 --layout fixed --worker-flag=--threads=1", BALLPARK_LOG=log)
-    cluster.load("t", "SELECT i AS id, 100 + i % 10 AS a FROM range(3000000) r(i)", "--shard-key id")
-    # One row takes many minutes, and this seed's first round does not have it.
-    times = "CASE WHEN id = 777777 THEN 400000 ELSE 0 END"
-    sql = f"SELECT SUM(a + levenshtein(repeat('ab', {times}), repeat('cd', {times}))) FROM t"
-    with contextlib.closing(cluster.updates(sql, seed=1, seconds=300)) as updates:
-        next(update for update in updates if update["rows"])
-        next(_ for _ in updates if "takes its turn" in cluster.log("coordinator-0"))
-        for _ in range(3):
-            cluster.check("SELECT SUM(a) FROM t")
+    # One row takes many minutes.
+    texts = "IF(i = 777777, repeat('ab', 400000), '') AS one, IF(i = 777777, repeat('cd', 400000), '') AS other"
+    cluster.load("t", f"SELECT i AS id, 100 + i % 10 AS a, {texts} FROM range(3000000) r(i)", "--shard-key id")
+    sql = "SELECT SUM(a) FROM t WHERE levenshtein(one, other) = 0"
+    for seed in range(30):
+        with contextlib.closing(cluster.updates(sql, seed=seed, seconds=300)) as updates:
+            # One first round in eight has that row, and its query never comes to run in the background.
+            if any(update["rows"] for update in itertools.islice(updates, 10)):
+                next(_ for _ in updates if "takes its turn" in cluster.log("coordinator-0"))
+                for _ in range(3):
+                    cluster.check("SELECT SUM(a) FROM t")
+                return
+    pytest.fail("no query had an estimate")
