@@ -64,7 +64,7 @@ def test_lines_that_are_picked_by_their_estimates_get_an_allowance(page):
         page, "SELECT DATE '2026-01-01' + (id % 2)::INT AS day, shop % 25 AS lane, AVG(amount) FROM sales GROUP BY 1, 2"
     )
     page.get_by_label("Chart", exact=True).check()
-    expect(page.locator("#chart-caption")).to_contain_text("the bounds are wider", timeout=10_000)
+    expect(page.locator("#chart-caption")).to_contain_text("the bounds are wider")
 
 
 @pytest.mark.parametrize("spelling", ["%Y-%m", "%b"])
@@ -85,7 +85,7 @@ def test_every_row_has_a_bar_and_pointing_names_it(page):
 
 def test_more_bars_than_a_page_holds_are_on_the_next(page):
     chart(page, "SELECT id, 7 AS total FROM sales WHERE id < 20003 ORDER BY id")
-    expect(page.locator("#chart-rest")).to_have_text("1 to 20,000 of 20,003 rows", timeout=10_000)
+    expect(page.locator("#chart-rest")).to_have_text("1 to 20,000 of 20,003 rows")
     page.get_by_role("button", name="Next").click()
     expect(pointed(page, 1)).to_have_text("20002: 7")
 

@@ -1,6 +1,7 @@
 //! A cluster and a DuckDB that are given the same rows, so that they can be asked the same questions.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -132,8 +133,20 @@ impl Harness {
 
     /// Asks as an analyst would, once with each seed below `runs`, and counts the coverage of the first
     /// intervals and of those at which she stops: the first usable ones, or else the last before exact.
+    ///
+    /// An entry that covers just 95% looks short 1 time in 300, and the tests have over a hundred entries. So a question
+    /// that looks short is judged on ten times as many new runs. An entry that covers 90% passes 600 of those 1 time in 30.
     pub fn coverage(&self, question: &Question, runs: u64) -> Result<Coverage> {
-        const AT_ONCE: u64 = 4;
+        match self.coverage_of_seeds(question, 0..runs)? {
+            first if first.verdicts().iter().any(|it| it.short) => {
+                self.coverage_of_seeds(question, runs..11 * runs)
+            }
+            first => Ok(first),
+        }
+    }
+
+    fn coverage_of_seeds(&self, question: &Question, seeds: Range<u64>) -> Result<Coverage> {
+        const AT_ONCE: usize = 4;
         let (client, coverage) = (self.client(), parking_lot::Mutex::new(Coverage::default()));
         let run = |seed: u64| -> Result<()> {
             let mut stopping = None;
@@ -158,8 +171,10 @@ impl Harness {
             Ok(())
         };
         thread::scope(|scope| {
-            let share =
-                |first| scope.spawn(move || (first..runs).step_by(AT_ONCE as usize).try_for_each(run));
+            let share = |first| {
+                let mut seeds = seeds.clone().skip(first).step_by(AT_ONCE);
+                scope.spawn(move || seeds.try_for_each(run))
+            };
             let threads: Vec<_> = (0..AT_ONCE).map(share).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("a run panicked"))
         })?;

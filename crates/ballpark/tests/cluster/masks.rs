@@ -115,8 +115,19 @@ fn compaction_keeps_up_with_steady_writers_and_loses_no_change() -> Result<()> {
         format!("UPDATE t SET amount = amount + (i % 2 * 2 - 1) * {number} WHERE i // 2 % 997 = {pairs}")
     };
     let (client, is_done) = (harness.client(), AtomicBool::new(false));
-    let write =
-        |writer| (0..STATEMENTS).try_for_each(|number| client.answer(&statement(writer, number)).map(drop));
+    let logs = [0, 1].map(|at| harness.cluster.dir().join(format!("logs/coordinator-{at}.log")));
+    let has_raced =
+        || logs.iter().flat_map(fs::read_to_string).any(|log| log.contains("carried late deletions over"));
+    // A fast machine may be through them before the first purge is due. Returns how many the writer has made.
+    let write = |writer| -> Result<u64> {
+        let mut made = 0;
+        while made < STATEMENTS || !has_raced() {
+            ensure!(made < 20 * STATEMENTS, "no compaction has raced with a writer and won");
+            client.answer(&statement(writer, made % STATEMENTS))?;
+            made += 1;
+        }
+        Ok(made)
+    };
     let read = || {
         while !is_done.load(Relaxed) {
             for count in ["COUNT(*)", "COUNT(DISTINCT i)"] {
@@ -126,7 +137,7 @@ fn compaction_keeps_up_with_steady_writers_and_loses_no_change() -> Result<()> {
         }
         Ok(())
     };
-    thread::scope(|scope| {
+    let made = thread::scope(|scope| {
         let (reader, write) = (scope.spawn(read), &write);
         let writers = Vec::from_iter((0..WRITERS).map(|writer| scope.spawn(move || write(writer))));
         let faults = ["worker-0", "worker-2"].iter().try_for_each(|name| {
@@ -136,18 +147,12 @@ fn compaction_keeps_up_with_steady_writers_and_loses_no_change() -> Result<()> {
         let written =
             Vec::from_iter(writers.into_iter().map(|writer| writer.join().expect("a writer panicked")));
         is_done.store(true, Relaxed);
-        written
-            .into_iter()
-            .chain([faults, reader.join().expect("the reader panicked")])
-            .collect::<Result<()>>()
+        faults.and(reader.join().expect("the reader panicked"))?;
+        written.into_iter().collect::<Result<Vec<_>>>()
     })?;
-    let log = fs::read_to_string(harness.cluster.dir().join("logs/coordinator-0.log"))?;
-    assert!(log.contains("carried late deletions over"), "no compaction has raced with a writer and won");
 
-    for (writer, number) in
-        (0..WRITERS).flat_map(|writer| (0..STATEMENTS).map(move |number| (writer, number)))
-    {
-        harness.duckdb.execute(&statement(writer, number))?;
+    for (writer, made) in (0..).zip(made) {
+        (0..made).try_for_each(|number| harness.duckdb.execute(&statement(writer, number % STATEMENTS)))?;
     }
     let changed = "SELECT i, amount, note FROM t WHERE amount <> 0";
     harness.check(changed)?;

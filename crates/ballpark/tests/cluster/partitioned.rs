@@ -81,7 +81,8 @@ fn every_kind_of_join_is_exact_and_no_worker_fetches_a_table() -> Result<()> {
 
 #[test]
 fn an_index_is_kept_for_other_queries_but_has_the_rows_of_its_own_snapshot() -> Result<()> {
-    let harness = start("--workers 3")?;
+    // With one copy, building the index moves rows, and both runs have their tasks on the same workers.
+    let harness = start("--workers 3 --copies 1")?;
     let sql = "SELECT SUM(a.w + a.favourite) FROM orders o JOIN accounts a ON a.id = o.account WHERE o.v = 1";
     let first = check(&harness, sql, 1)?;
     let [cold, warm] = [&first, &check(&harness, sql, 1)?].map(bytes_moved);

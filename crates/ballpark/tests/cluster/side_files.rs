@@ -65,10 +65,21 @@ fn change(harness: &Harness, sql: &str) -> Result<()> {
     harness.duckdb.execute(sql)
 }
 
-fn state(harness: &Harness) -> Result<String> {
+/// The join's state and its definition.
+fn shown(harness: &Harness) -> Result<[String; 2]> {
     let shown = harness.client().answer("SHOW PROJECTIONS")?;
     let join = shown.rows.iter().find(|row| row[0] == "events with quotes");
-    Ok(join.and_then(|row| row[1].as_str()).unwrap_or_default().into())
+    Ok([1, 6].map(|at| join.and_then(|row| row[at].as_str()).unwrap_or_default().into()))
+}
+
+fn state(harness: &Harness) -> Result<String> {
+    shown(harness).map(|[state, _]| state)
+}
+
+/// The state counts only the columns that have some file, and one query's may be whole before the other's are begun.
+fn is_laid_out(harness: &Harness) -> Result<bool> {
+    let [state, definition] = shown(harness)?;
+    Ok(state == "laid out: 100%" && definition.contains("p.cost, p.kind, p.is_spot, p.tariff"))
 }
 
 /// Asks, and so checks every state on the way.
@@ -83,7 +94,7 @@ fn ask_until(harness: &Harness, what: &str, is_done: impl Fn() -> Result<bool>) 
 }
 
 fn lay_out(harness: &Harness) -> Result<()> {
-    ask_until(harness, "laid out", || Ok(state(harness)? == "laid out: 100%"))
+    ask_until(harness, "laid out", || is_laid_out(harness))
 }
 
 fn side_files(harness: &Harness) -> Result<Vec<PathBuf>> {
@@ -92,6 +103,17 @@ fn side_files(harness: &Harness) -> Result<Vec<PathBuf>> {
     let files = folders.flatten().flatten().map(|entry| entry.path());
     let mut files = Vec::from_iter(files.filter(|path| path.extension().is_some_and(|it| it == "side")));
     files.sort();
+    Ok(files)
+}
+
+/// Those of the segments' own holders. A worker that stands in for a slow one fetches more.
+fn holders_files(harness: &Harness) -> Result<Vec<PathBuf>> {
+    let lies_by_its_segment = |path: &PathBuf| {
+        let segment = path.file_name().and_then(|name| name.to_str()?.split('.').next()).unwrap_or_default();
+        path.with_file_name(format!("../segments/{segment}.segment")).exists()
+    };
+    let files = Vec::from_iter(side_files(harness)?.into_iter().filter(lies_by_its_segment));
+    ensure!(!files.is_empty(), "no holder has a side file");
     Ok(files)
 }
 
@@ -137,7 +159,7 @@ fn a_join_is_right_before_it_is_laid_out_and_after_and_has_the_same_sample() -> 
 fn changes_to_a_partner_are_patched_in_and_outlive_a_restart() -> Result<()> {
     let harness = start("--copies 1")?;
     lay_out(&harness)?;
-    let files = side_files(&harness)?;
+    let files = holders_files(&harness)?;
     // A change costs no file. They are made again only once a good share of their rows has changed.
     change(&harness, "UPDATE quotes SET cost = cost + 5, kind = 'new' WHERE id IN (3, 77, 123456)")?;
     harness.check(CHAIN)?;
@@ -148,7 +170,7 @@ fn changes_to_a_partner_are_patched_in_and_outlive_a_restart() -> Result<()> {
     change(&harness, "ALTER TABLE quotes ADD COLUMN note INTEGER DEFAULT 4")?;
     harness.check(CHAIN)?;
     sleep(Duration::from_secs(2));
-    assert_eq!(side_files(&harness)?, files);
+    assert_eq!(holders_files(&harness)?, files);
 
     for sql in [
         "UPDATE quotes SET cost = NULL, tariff = 5, is_spot = NOT is_spot WHERE id % 40 = 3",
@@ -177,7 +199,7 @@ fn changes_to_a_partner_are_patched_in_and_outlive_a_restart() -> Result<()> {
 fn a_few_changed_rows_have_no_file_made_again_however_often_they_are_read() -> Result<()> {
     let harness = start("--copies 1")?;
     lay_out(&harness)?;
-    let files = side_files(&harness)?;
+    let files = holders_files(&harness)?;
     // Each change comes after the rows that the last one touched have been listed. The second quote is a busy one.
     for ids in ["123456, 200", "123456, 8", "299999"] {
         change(
@@ -186,17 +208,19 @@ fn a_few_changed_rows_have_no_file_made_again_however_often_they_are_read() -> R
         )?;
         (0..4).try_for_each(|_| check(&harness))?;
     }
-    assert_eq!(side_files(&harness)?, files);
+    assert_eq!(holders_files(&harness)?, files);
     Ok(())
 }
 
 #[test]
 fn a_correction_does_not_send_the_partners_outliers_again() -> Result<()> {
-    let harness =
-        Harness::start("--workers 3 --partitions 4 --layout auto --coordinator-flag=--replicated-rows=1000")?;
+    // Each worker is sent the list with its first task. Among several, the load would decide which query pays for that.
+    let harness = Harness::start(
+        "--workers 1 --copies 1 --partitions 4 --layout auto --coordinator-flag=--replicated-rows=1000",
+    )?;
     harness.load("events", EVENTS, "--shard-key id --time-column day")?;
     let costs =
-        "SELECT i AS id, (hash(i) % 100 * IF(i % 200 = 4, 500, 1))::INTEGER AS cost FROM range(500000) r(i)";
+        "SELECT i AS id, (hash(i) % 100 * IF(i % 150 = 4, 500, 1))::INTEGER AS cost FROM range(500000) r(i)";
     harness.load("quotes", costs, "--shard-key id")?;
     // No event passes, so no key is sought, and all that moves is the same but for the list.
     let sql = "SELECT g, SUM(cost) FROM events e JOIN quotes q ON q.id = e.quote WHERE v * v = 2 GROUP BY 1";
@@ -231,7 +255,7 @@ fn small_loads_take_their_side_files_along_when_they_are_merged_and_folded() -> 
             let before = segments()?;
             load(range)?;
             eventually("they are compacted", || Ok(segments()? != before + 1))?;
-            eventually("all is laid out", || Ok(state(&harness)? == "laid out: 100%"))
+            eventually("all is laid out", || is_laid_out(&harness))
         };
         ["600000, 680000", "680000, 760000", "760000, 840000"].into_iter().try_for_each(load)?;
         lay_out(&harness)?;
@@ -294,7 +318,7 @@ fn a_damaged_side_file_is_made_again_and_one_whose_segment_has_gone_is_swept() -
     let harness = start("--copies 1 --coordinator-flag=--history-seconds=2")?;
     lay_out(&harness)?;
     harness.cluster.down()?;
-    let files = side_files(&harness)?;
+    let files = holders_files(&harness)?;
     let largest =
         files.iter().max_by_key(|path| fs::metadata(path).map_or(0, |it| it.len())).context("none")?;
     let mut rotten = fs::read(largest)?;

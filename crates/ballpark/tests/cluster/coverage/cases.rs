@@ -25,13 +25,15 @@ const ORDERING: &str = "--layout auto --coordinator-flag=--projection-budget=200
 
 /// Thirty runs call an entry short at 6 misses, which one that covers 96% has 1 time in 1,000. There are hundreds of
 /// entries, and dealing and compaction differ from one cluster to the next, so the seeds do not fix the outcome.
-/// A case that looks short is therefore judged on 300 new runs. An entry that covers 96% fails those 1 time in
-/// 10,000, and one that covers 83% passes them 1 time in 40,000.
+/// A case that looks short is therefore judged on 300 new runs, which an entry that covers 83% passes 1 time in 40,000.
+/// One that covers just 95% fails them 1 time in 400, and there are many such. So 1,500 more have the last word, which
+/// an entry that covers 90% passes less than 1 time in 100,000.
 #[test]
 fn hard_cases_cover() -> Result<()> {
-    let screen = |trial: &Trial| match trial.judge(0..30)? {
-        report if report.falls_short() => trial.judge(30..330),
-        report => Ok(report),
+    let screen = |trial: &Trial| {
+        let judge_again =
+            |report: Report, seeds| if report.falls_short() { trial.judge(seeds) } else { Ok(report) };
+        [30..330, 330..1830].into_iter().try_fold(trial.judge(0..30)?, judge_again)
     };
     judge(&Case::all(), 3, screen)?.into_iter().collect::<Report>().must_be_honest()
 }

@@ -59,7 +59,7 @@ const COSTLY: Duration = Duration::from_secs(3);
 /// A query is asked with more seeds if its intervals hold less than this share of their truths.
 const SUSPECT: f64 = 0.8;
 const LEAST_SEEDS: u32 = 5;
-const MOST_SEEDS: u32 = 60;
+const MOST_SEEDS: u32 = 240;
 
 /// A seeded source of choices that can be used twice in one expression.
 struct Dice {
@@ -411,8 +411,8 @@ fn compare(harness: &Harness, sql: &str, request: serde_json::Value, resumes: bo
     Ok(earlier.iter().any(|update| !update.table.rows.is_empty()))
 }
 
-/// Asks with more seeds until the intervals have mostly held. Those that cover 95% fail that 1 time in 100,000. The
-/// coverage table judges more finely.
+/// Asks with more seeds until the intervals have mostly held. The worst of a few columns that each cover 95% holds about
+/// 90% of the time, which fails that 1 time in 20 million. The coverage table judges more finely.
 fn must_cover(harness: &Harness, mut request: serde_json::Value, truth: &Table) -> Result<()> {
     let mut covered = 0.0;
     for runs in 1..=MOST_SEEDS {
