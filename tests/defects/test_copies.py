@@ -44,6 +44,16 @@ def lose(cluster: Cluster, files: set[str]) -> None:
     cluster.manage("up")
 
 
+def status_with_all_up(cluster: Cluster) -> dict:
+    """A status leaves out the copies of a worker that is late to answer it."""
+
+    def look() -> dict | None:
+        status = json.loads(cluster.run("status", "--json").stdout)
+        return status if all(worker["up"] for worker in status["workers"]) else None
+
+    return eventually(look)
+
+
 def lost(cluster: Cluster) -> list[dict]:
     return json.loads(cluster.run("lost", "--json").stdout)
 
@@ -52,7 +62,7 @@ def test_rows_and_deletions_are_in_both_zones_when_acknowledged_and_outlive_eith
     cluster = up("--workers 6 --zones 2 --copies 2")
     cluster.load("events", EVENTS, LAYOUT)
     cluster.both("DELETE FROM events WHERE id % 1000 = 1")
-    assert all(table["in_one_zone"] == 0 for table in json.loads(cluster.run("status", "--json").stdout)["tables"])
+    assert all(table["in_one_zone"] == 0 for table in status_with_all_up(cluster)["tables"])
     destroy(cluster, [name for name in workers(cluster) if cluster.nodes[name]["zone"] == "zone-0"])
     cluster.check(TOTALS)
     assert lost(cluster) == []
@@ -66,7 +76,7 @@ def test_a_retiring_worker_keeps_its_copies_while_the_rest_of_its_zone_is_full(u
     fill_disk(cluster, full)
 
     def each_has(count: int) -> bool:
-        status = json.loads(cluster.run("status", "--json").stdout)
+        status = status_with_all_up(cluster)
         (events,) = (table for table in status["tables"] if table["name"] == "events")
         assert events["in_one_zone"] == 0
         return sum(worker["segments"] or 0 for worker in status["workers"]) == count * events["segments"]
