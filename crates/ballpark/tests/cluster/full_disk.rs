@@ -93,8 +93,8 @@ fn compaction_stops_at_the_reserve_and_goes_on_when_there_is_room() -> Result<()
         assert_eq!(segments()?, 64);
 
         // Each host believes that this room is its own, and it is too little for all.
-        disk.empty()?;
         harness.cluster.down()?;
+        disk.empty()?;
         disk.fill_until(RESERVE + 2 * MIB)?;
         harness.cluster.up_again()?;
         eventually("some are merged", || Ok(segments()? < 64))?;

@@ -131,7 +131,8 @@ fn a_copy_that_rotted_while_its_worker_was_away_does_not_displace_a_sound_one() 
     eventually("the copy is made again", || each_is_on(2, &harness, &[away]))?;
     rot(&file)?;
     harness.cluster.start(away)?;
-    eventually("the stand-in's copy is gone", || Ok(file.exists() && each_is_on(2, &harness, &[])?))?;
+    // In this order, since there are also two just after the rotten file has been taken away.
+    eventually("the stand-in's copy is gone", || Ok(each_is_on(2, &harness, &[])? && file.exists()))?;
     assert!(fs::read(&file)? == sound);
     Ok(())
 }
