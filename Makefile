@@ -181,7 +181,7 @@ bench-cold: build tools
 	.tools/venv/bin/python tests/bench_cold.py $(COLD)
 
 bench-warming: build tools
-	.tools/venv/bin/python tests/bench_warming.py
+	.tools/venv/bin/python tests/bench_warming.py --events 72e6
 
 bench-arrivals: build tools
 	.tools/venv/bin/python tests/bench_arrivals.py 400e6 $(or $(LAYOUT),auto)

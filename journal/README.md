@@ -122,6 +122,7 @@ the thresholds and mechanisms that the manual leaves out.
 - [The p99 after an overload](the-p99-after-an-overload.md)
 - [One budget for lateness](one-budget-for-lateness.md)
 - [The first minute of a slow machine](the-first-minute-of-a-slow-machine.md)
+- [Warming the other holders](warming-the-other-holders.md)
 - [Where the slowest queries wait while machines fail](the-tail-under-faults.md)
 - [Queries that want all the memory](greedy-queries.md)
 - [An idle node gives its memory back](idle-memory.md)
