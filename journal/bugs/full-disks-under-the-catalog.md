@@ -15,3 +15,10 @@ A database that a rejoining member receives from the leader has no room allocate
 **Tests.** tests/defects/test_full_catalog.py.
 
 **Cost.** The node protocol is 15. Each mirror and embedded catalog has 68 more files, and each member takes 8 MiB more, or its database's size.
+
+## A start after a clean stop
+
+A clean stop of etcd deletes the next file of its log, 64 MB, so the disk no longer looks full and no spare room was given up. But the start needs all that room again, and logs and other nodes' spares had taken about 1.5 MB of it.
+In 7 of 9 restarts of three members on one full disk, one member's trial of its log ran out of room, and it took its sound disk for an empty one. Now and then the restart failed. With 3 MB more, none of 9 did.
+
+So a member whose next file is missing gives up 1 MiB, if the disk has less than about 200 MB free. The price is that four such starts use up its spare, even on a disk that had just enough. A trial that runs out of room for another reason still counts as an empty disk.

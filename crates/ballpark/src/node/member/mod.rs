@@ -146,7 +146,7 @@ impl MemberCommand {
         let program = Program::find(&self.etcd_program)?;
         check_settings(self.etcd(&program, IMPOSSIBLE_FOLDER.as_ref(), me, listening, None)).await?;
 
-        room::make_room_to_start(&self.node.data_dir);
+        room::make_room_to_start(&self.node.data_dir, &self.etcd_dir());
         let log =
             if self.trust_disk { log_end(&self.etcd_dir())? } else { self.usable_log(&program).await? };
         let standing = Arc::new(Mutex::new(Standing::Waiting(log)));
