@@ -209,7 +209,9 @@ def test_an_export_is_done_in_the_history_only_once_it_is_whole(up, tmp_path):
     cluster = with_payroll(up)
     cluster.run("export", "payroll", tmp_path / "whole.parquet")
     cluster.kill("worker-0")
-    cluster.http("POST", "/v1/export", {"table": "payroll"}).close()
+    # It may break off before its head has been sent.
+    with suppress(http.client.RemoteDisconnected):
+        cluster.http("POST", "/v1/export", {"table": "payroll"}).close()
     spool = cluster.dir / "data/coordinator-0"
     eventually(lambda: sum(it.read_bytes().count(b'"export"') for it in spool.glob("history/*")) == 2)
     cluster.start("worker-0")
