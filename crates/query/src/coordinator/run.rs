@@ -26,6 +26,7 @@ use super::nested::{Nested, Outer};
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
+use super::warming::WarmUp;
 use super::{QueryRequest, State, Technique};
 use crate::QueryEngine;
 
@@ -50,6 +51,8 @@ pub(super) struct Run {
     pub unchecked: Option<UncheckedRead>,
     /// Shared with its blocks.
     pub wishing: WishingWorkers,
+    /// For when it has ended uncancelled.
+    pub warm_up: Option<WarmUp>,
 }
 
 pub(super) enum Ending {
@@ -274,6 +277,9 @@ impl Run {
             ending => ending?,
         };
         self.wishing.let_finish(&self.engine.peers, &self.publisher.bookmark().query_id);
+        if let Some(warm_up) = self.warm_up.take() {
+            engine.queries.warming.begin(warm_up, &engine.queries.dispatcher);
+        }
         if matches!(ending, Ending::Exact(_)) {
             self.note_usable(&mut analysis);
         }
