@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
-use arrow::compute::{cast, take};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type, UInt32Type};
 use ballpark_error::Result;
 use ballpark_storage::{mapped, test_each, vectorized};
 
-use super::Keys;
+use super::{Keys, spell_out};
 use crate::numbers::zero_unless;
 
 /// Keys that have outgrown so many layouts will outgrow the next.
@@ -99,11 +99,11 @@ impl Axes {
                 Some(nulls).filter(|it| it.null_count() > 0),
             );
             keys.push(match &axis.kind {
-                Kind::Codes(texts) => take(texts, &numbers, None)?,
+                Kind::Codes(texts) => spell_out(texts, &numbers)?,
                 Kind::From(first) => {
                     cast(&numbers.unary::<_, Int32Type>(|it| it.wrapping_add(*first) as i32), of)?
                 }
-                Kind::Met(met) => take(&met.columns()?[0], &numbers, None)?,
+                Kind::Met(met) => spell_out(&met.columns()?[0], &numbers)?,
             });
             stride *= axis.places;
         }

@@ -14,7 +14,7 @@ use std::hint::select_unpredictable;
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::take;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, UInt32Type};
 use ballpark_error::Result;
 use ballpark_memory::compact;
 
@@ -234,6 +234,16 @@ pub fn nulls_of(keys: &[ArrayRef]) -> Option<NullBuffer> {
     union.filter(|nulls| nulls.null_count() > 0)
 }
 
+/// The values that some codes stand for. A computed text may be no view, and is then copied for each code.
+fn spell_out(values: &ArrayRef, codes: &dyn Array) -> Result<ArrayRef> {
+    if let (Some(texts), Some(codes)) =
+        (values.as_string_opt::<i32>(), codes.as_primitive_opt::<UInt32Type>())
+    {
+        ballpark_memory::afford(codes.iter().flatten().map(|code| texts.value(code as usize).len()).sum())?;
+    }
+    Ok(take(values, codes, None)?)
+}
+
 /// A dictionary that also remembers its keys, to give them back.
 #[derive(Debug)]
 pub struct Keys {
@@ -266,7 +276,7 @@ impl Keys {
         let firsts = UInt32Array::from(firsts);
         if !firsts.is_empty() {
             let kept = |key: &ArrayRef| match key.as_any_dictionary_opt() {
-                Some(coded) => Ok(compact(&take(coded.values(), coded.keys(), None)?)),
+                Some(coded) => Ok(compact(&spell_out(coded.values(), coded.keys())?)),
                 None => Ok(compact(key)),
             };
             self.firsts.push(take_all(keys, &firsts)?.iter().map(kept).collect::<Result<_>>()?);
