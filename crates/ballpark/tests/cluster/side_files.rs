@@ -262,8 +262,8 @@ fn small_loads_take_their_side_files_along_when_they_are_merged_and_folded() -> 
         change(&harness, "UPDATE quotes SET cost = cost + 5, kind = 'new' WHERE id IN (3, 123456)")?;
         change(&harness, "DELETE FROM events WHERE id BETWEEN 600100 AND 600200")?;
         check(&harness)?;
-        // Upkeep learns who has side files from the inventories that it takes every few seconds.
-        sleep(Duration::from_secs(7));
+        // Upkeep learns who has side files from inventories. They are up to 6 s apart, and each waits for a disk to sync.
+        sleep(Duration::from_secs(15));
         load_unread("840000, 850000")?;
         check(&harness)?;
         load_unread("850000, 900000")?;
