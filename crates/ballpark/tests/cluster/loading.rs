@@ -110,6 +110,11 @@ fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() 
         anyhow::Ok(request.bearer_auth(cluster.token()?).body(rows.to_vec()).send()?.status().is_success())
     };
     harness.duckdb.execute(&format!("CREATE TABLE t AS {}", rows(0..3_000_000)))?;
+    // A coordinator that knows of another leaves a note of its files every second, and the sweep spares those for a day.
+    cluster.kill("coordinator-1")?;
+    eventually("the second coordinator is forgotten", || {
+        Ok(cluster.run(&["retire", "coordinator-1"]).is_ok())
+    })?;
     thread::scope(|scope| {
         let sleeper = scope.spawn(|| load_through(&urls[0], &large, "large"));
         // It stands still while the files are counted, so it cannot commit between the count and the pause.
@@ -125,6 +130,7 @@ fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() 
             Ok(false)
         })?;
         let meanwhile = || {
+            cluster.start("coordinator-1")?;
             ensure!(load_through(&urls[1], &small, "small")?);
             eventually("the sleeper's files are swept", || Ok(hosts(&harness, &[])?.len() == 1))
         };
