@@ -6,7 +6,7 @@ the thresholds and mechanisms that the manual leaves out.
 
 - [Where the time goes](where-the-time-goes.md) has the main job's phases and requests beside the hardware's limits, on 400 machines and on 40.
 - [bugs/](bugs) has one file for each cause of a bug. Those named `in-*.md` list the early bugs of one part.
-- [checks/](checks) has the records of checks and of large runs, among them [the promises on one engine](checks/the-promises-on-one-engine.md) and [after its growth](checks/the-check-at-b78bbde8.md), [the last check](checks/the-last-check.md), [the targets](checks/the-targets.md), [the final figures](checks/the-final-figures.md), [earlier results](checks/results-up-to-73ddae8f.md), [the three sizes of the main job](checks/the-three-sizes.md) and [the earlier runs on separate machines](checks/runs-on-separate-machines.md) up to `a7f2f318`.
+- [checks/](checks) has the records of checks and of large runs, among them [the promises on one engine](checks/the-promises-on-one-engine.md) and [after its growth](checks/the-check-at-b78bbde8.md), [the last check](checks/the-last-check.md), [the targets](checks/the-targets.md), [the last timings](checks/the-last-timings.md), [the final figures](checks/the-final-figures.md), [earlier results](checks/results-up-to-73ddae8f.md), [the three sizes of the main job](checks/the-three-sizes.md) and [the earlier runs on separate machines](checks/runs-on-separate-machines.md) up to `a7f2f318`.
 
 ## One engine
 
@@ -213,6 +213,7 @@ Each says more in its header, or under `--help`.
 | `make bench-fairness` | What one heavy user costs another | [fairness](fairness.md) |
 | `make bench-bursts` | What one user's burst costs that user, another, and a writer | [bursts](bursts.md) |
 | `make bench-rounds` | What a round costs besides its rows, on many workers and partitions | [one-visit-to-each-worker](one-visit-to-each-worker.md) |
+| `make bench-warming` | What the loss of a partition's reader costs the next queries | [warming-the-other-holders](warming-the-other-holders.md) |
 | `make bench-usable` | What a usable answer costs at 100 million events and at a billion | [few-pages-of-each-segment](few-pages-of-each-segment.md) |
 | `make bench-import` | Loading from S3, with more and more workers | [loading-from-object-stores](loading-from-object-stores.md) |
 | `make bench-joins` | What each shape of join moves | [checks/what-joins-moved](checks/what-joins-moved.md) |
@@ -225,5 +226,6 @@ Each says more in its header, or under `--help`.
 - [The fault suite](fault-suite.md)
 - [A shorter `make test`](a-shorter-make-test.md)
 - [Taking `cluster` apart](services.md)
+- [Chance failures in the Rust and client tests](checks/chance-failures-in-the-rust-and-client-tests.md)
 - [A shorter manual](a-shorter-manual.md)
 - [The work that is kept aside](the-work-that-is-kept-aside.md)
