@@ -1,6 +1,7 @@
 # The last check
 
 A model that wrote none of the engine made this check. [The one before](the-check-at-b78bbde8.md) ended before the work that it describes was merged, and that work changes the sampler.
+**No run lost a row, gave a wrong answer or had an interval that fell short. `rush` and both scenarios of overload miss their limits.**
 
 ## Runs
 
@@ -9,6 +10,35 @@ They are of the release build of `0e8b08cc`, with the new seed 417043. Each row 
 | Check | Cores | Load | Result |
 |---|---|---|---|
 | `coverage --faults --layout auto`, with the events sharded by their own key | 6, shared | 300 | Passes. The lowest of 18 entries is 95.8%, in 300 runs of 20 million events. An earlier start ended at once, since another run had locked its data. |
+| The same with `--layout fixed`, sharded by the join key | 6, shared | 200 to 340 | Passes. The lowest is 95.8%. |
+| The outside checker of promises | 6, at first shared | 150 to 300 | No violation of its 28 rules, in 56 faults, 374 changes, 1,980 queries and 22 cancels. |
+| The outside defects | 4 | 150 to 470 | **641 of 646 pass.** CA42 is a known issue. J01, twice, and J08 [look for plans that are gone](the-check-at-b78bbde8.md#the-seven-cases-of-defects). EA11 looks for certain words in the manual, which lists that refusal in others. |
+| TPC-H at scale 1 | 4, shared | 200 | 22 of 22 equal DuckDB, and 15 have an interval. |
+| TPC-DS at scale 1 | 4, shared | 180 | All 99 equal DuckDB, but **the check fails**. See below. |
+| `overload` | 6 | 160 to 240 | **Fails.** Two of six windows had 12.6 and 14.5 answers a second, where 70% of its capacity is 14.6. It recovered, to a p99 of 0.64 s for 0.75. |
+| `overload_fixed` | 6 | 120 to 220 | **Fails.** One window had 2.9 answers a second, for 3.7. The p99 was 1.24 s before, and 3.71 s after. |
+| `rush` | 6 | 130 to 230 | **Fails.** The p99 was 9.08 s over 4,180 queries, and 9.49 s for the headline. Four cancels were seen to take 2.1 to 2.8 s. Every other rule held, through 16 faults and a rolling restart. |
+| `versions` | 4, shared | 190 to 240 | No violation, in 145 changes. |
+| `by_value` | 4, shared | 120 to 170 | No violation, in 90 changes and 422 exact answers. |
+| `postings_in_zones` | 4, shared | 130 to 210 | No violation, in 127 transactions that committed. It is that scenario's first clean run. |
+| `partners` | 4, shared | 190 to 230 | No violation, in 87 changes and 266 exact answers. |
+| `seasons` | 4 | 150 to 190 | No violation, in 27 expiries, 19 undos and 382 readings. |
+| `merges` | 4 | 140 to 190 | No violation, in 324 merges and 453 upserts. |
+| `postings` | 4 | 150 | **No verdict.** It was stopped after four minutes, when the host was needed. |
+
+**Overload.** Both are the known issue W53. The weak windows of `overload` are the first, and the one in which the killed coordinator returns. Both follow a coordinator's first admitting 256 queries, which we take for the cause, and did not show.
+
+**`rush`.** The cluster, 200 clients, the backups and the restored clusters all shared six cores, and the suite itself stalled 21 times. It has failed so on six cores before (W52). That too few cores are the cause of the p99 is not shown.
+By the coordinator's clock, each of the four queries ended within 0.31 s of its cancel, so their last lines were late in being received or recorded.
+
+**TPC-DS.** Queries 47 and 65 gave no answer in 60 s when they were asked once more with a `max_step` of 0.1. Without that they took 5.6 and 11.6 core-s, where DuckDB takes 0.6 and 0.3. Both compare rows with the means of thousands of groups.
+On a lightly optimised build with the mend of long `CASE`s they took 3.9 and 7.1, and query 65 still gave no answer to that step in 30 s. It is a known issue.
+
+### Not run
+
+- The other 44 scenarios at their full length, among them `embedded`, `outages`, `zones` and `sick_side_files`. The eight short ones passed in `make test`.
+- The whole coverage table.
+- **Anything on the changes that followed `0e8b08cc`:** the warm-up of holders, spares, turns, outdated side files, long `CASE`s and backups to a bucket.
 
 ## What is promised, and what holds it
 
@@ -75,7 +105,7 @@ Other models changed these, and they were read here.
 | Test | Change | Verdict |
 |---|---|---|
 | `masks::compaction_keeps_up_*` | Writers go on beyond their 60 statements until a compaction has raced with them. | As strict: the same kills, the race is still required, and DuckDB replays all that was made. |
-| `side_files::` | A layout is awaited for all four columns. Lists of files leave out a stand-in's. The test of outliers has one copy. | As strict. An empty list is refused, and the sweep still looks at every file. |
+| `side_files::` | A layout is awaited for all four columns. Lists of files leave out a stand-in's. The test of outliers has one worker. | As strict. An empty list is refused, and the sweep still looks at every file. |
 | `Harness::coverage`, `hard_cases_cover` | What looks short is judged again, on ten or five times as many new seeds. | As strict, to within 3% of their power against an entry that covers 90% or less. The rule is the same. |
 | `random::must_cover` | Up to 240 seeds, and not 60 | As strict. Intervals that cover 70% pass 64.1% of the time for 63.8%, and those that cover 75% pass 81% for 79%. |
 | `assert_runs_cover` | The floor is that of the first sample. One within two standard errors of it is made larger. | As strict. An engine just under the floor passes less often than before. |
@@ -85,6 +115,10 @@ Other models changed these, and they were read here.
 | CA42 | It reads slowly for 45 s from its first row. | Stricter |
 | `check_under_damage` | It spares the disk's probe, and asks again if it found no file. | As strict. Every asking is judged, and one must have been damaged. |
 | The history's tests in `test_remnants.py` | They judge the first answer that is not said to lack rows. | As strict |
+| `partitioned::an_index_is_kept_*` | One copy, so that both runs have the same workers | As strict: the same limits. |
+| `compaction_stops_at_the_reserve_*`, `a_copy_that_rotted_*` | Two steps change places. | As strict |
+| `a_coordinator_that_is_paused_in_mid_load_*` | The second coordinator joins only after the pause. | The same assertions. It now has only a sleeper that left no note of its files, since the sweep rightly spares those that did. |
+| `test_an_export_is_done_in_the_history_*` | A doomed export may break off before its head. | As strict |
 | SC05 | After the disk is mended, an `INSERT` may still be refused for it. | **Looser in time**, which no document promises. Stricter in content: the rows are now counted. |
 
 ## What could fail by chance in `make test`
@@ -94,6 +128,6 @@ The short scenarios and their judges were read for a way to fail on a sound engi
 | Rule | Finding |
 |---|---|
 | `stragglers_bite` in `every_copy_slow` | **It could.** The three slow workers must have over 99.9% of what the heavy load adds to the disks, and the catalog's mirrors counted too. The kept record has 99.936%, with 3.4 kB to spare, so a mirror that wrote an earlier entry late would have failed it. A fresh run had 99.935%. It now weighs only segments, with the same limit, and had 100% in ten runs of ten at a load of 80 to 340. Another model found that as strict. |
-| `intervals_cover` | A cell of under 100 runs is judged at a risk of one in 100,000. One of more is judged at three standard errors. **That can fail by chance:** `ruler` in `brief` states one interval a run, which covers about 95%, and had 99 runs. From 100 on, twelve misses fail it, which is once in 230 for each of its entries. It is left as it is, since the only remedy found is a looser limit. |
+| `intervals_cover` | A cell of under 100 runs is judged at a risk of one in 100,000. One of more is judged at three standard errors. **That can fail by chance:** `ruler` in `brief` states one interval a run, which covered 94.4% to 97.0% in 462 runs of four long scenarios. It had 99 runs. From 100 on, twelve misses fail it, which is once in 230 for each of its entries. It is left as it is, since the only remedy found is a looser limit. |
 | The limits of time | In a quiet run, an idle node used 0.04 cores of the 0.1 allowed. Clients were served elsewhere within 2 s of the 3, and told of an outage within 1.5 s of the 3. The outage caught its slow query at 13%, where 90% would be too late. |
 | `test_judge.py` | It reads kept records, and has no clock and no unseeded draw. |

@@ -1,7 +1,7 @@
 # The targets, met and missed
 
 Every target of the work since `6cc3c335`, with its latest figure. A model that wrote none of the engine compiled it from the records, and ran only what [the last check](the-last-check.md) lists.
-*Not measured* means that no run has a figure for it. Unless a row says *this build*, its figure is of an earlier build, and the engine has changed since.
+*Not measured* means that no run has a figure for it. *This build* is `0e8b08cc`, which some small mends followed. Every other figure is of an earlier one.
 `cost`, `mix`, `explore`, `analysts`, `coverage` and `growth.py` are acceptance checks that are kept outside this repository.
 
 ## No known loss or wrong answer
@@ -25,11 +25,11 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | What earlier releases stored opens whole | Met | `test_upgrade.py`, formats 13 to 17 |
 | It has landed | Not yet, when this was written | |
 | `make demo` ends exact | Met | [On the merge](the-promises-on-one-engine.md#runs-on-the-merge) |
-| All the outside defects pass but CA42 | **Missed** | [639 of 646](the-check-at-b78bbde8.md). Three tests expect the names of plans that are gone, and three ran out of time. |
-| The outside checker of promises is clean on a new seed | Met | [No violation of 28 rules](the-check-at-b78bbde8.md) |
-| `coverage --faults` passes in both layouts | Met | [96.2% and 95.8% at the least](the-promises-on-one-engine.md#runs-on-the-merge) |
-| `mix` at 100 million events: 27 times less CPU than DuckDB to usable | **Missed** | 26.2, 23.8 and 26.9 on this build. In turn with it, `07c3d5eb` had 26.2, 22.8 and 25.7. |
-| The same: 10 to exact | Met | 10.9, 11.2 and 11.5 in those runs |
+| All the outside defects pass but CA42 | **Missed** | [641 of 646](the-last-check.md#runs) on this build. The other four look for words of plans or of the manual. |
+| The outside checker of promises is clean on a new seed | Met | [No violation of 28 rules](the-last-check.md#runs) on this build |
+| `coverage --faults` passes in both layouts | Met | [95.8% at the least](the-last-check.md#runs) on this build |
+| `mix` at 100 million events: 27 times less CPU than DuckDB to usable | **Missed** | [26.2, 23.8 and 26.9 on 16 cores, and 23.0, 27.2 and 29.4 on 32](the-last-timings.md), on this build |
+| The same: 10 to exact | Met in five runs of six | 10.9, 11.2 and 11.5, and 9.9, 10.2 and 13.0 |
 
 ## The main job at its real size
 
@@ -39,14 +39,15 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | `growth.py` passes: no small write grows faster than the workers to the power 1.25 | **Missed** | [1.55 in bytes for a tariff, and 1.43 in CPU for two quotes](../small-writes.md) |
 | Laying out grows no faster than the power 1.3 | Met | [0.99, once](the-first-growth-on-one-engine.md#targets) |
 | A broadcast is priced by its readers | Met | [Joining by cell](../joining-by-cell.md). Not tried again on 1,000 workers. |
-| `overload` passes unchanged | Met | [Once](../one-budget-for-lateness.md) |
-| `overload_fixed` passes unchanged | **Missed** | [A p99 of 3.37 s afterwards, for 1.17 before](../one-budget-for-lateness.md) |
-| `rush` passes unchanged | Not measured | |
-| 128 workers with a feed, and calm within 30 s of a restart without side files | Met | [26 and 27 s](../a-cold-cluster.md#what-it-measured), on a lightly optimised build |
-| The tail with two copies | Not measured | It was [16.9 s](../../docs/performance.md), before partitions with one fast holder were copied. |
-| 4 billion events on 40 machines: a p99 under 2 s | **Missed** | [44, 3.8 and 33 s in three runs](../where-the-time-goes.md#the-runs) |
-| There, no row is lost when the power is cut | Met | None in two runs |
-| There, all work stops within 2 s of a cancel | **Missed** | 8, 2 and 5 workers were busy. |
+| `overload` passes unchanged | **Missed** | [60% of its capacity in one window](the-last-check.md#runs), on this build |
+| `overload_fixed` passes unchanged | **Missed** | [55% in one window, and a p99 of 3.71 s for 1.24](the-last-check.md#runs), on this build |
+| `rush` passes unchanged | **Missed** | [A p99 of 9.1 s on six cores](the-last-check.md#runs), on this build |
+| 128 workers with a feed | Met on free cores | On this build, [`many_workers` collapsed on a starved host, and then passed on 16 cores of its own](../where-the-time-goes.md). |
+| They are calm within 30 s of a restart without side files | Met | [26 and 27 s](../a-cold-cluster.md#what-it-measured), on a lightly optimised build |
+| The tail with two copies | Not measured | It was [16.9 s](results-up-to-2fd20bee.md), before partitions with one fast holder were copied. |
+| 4 billion events on 40 machines: a p99 under 2 s | **Missed** | [2.14 s](../../docs/performance.md#the-main-job) on this build, after 44, 3.8 and 33 s. The brief's 5 s is met. |
+| There, no row is lost when the power is cut | Met | None in that run, with ten machines cut at once |
+| There, all work stops within 2 s of a cancel | Met | No node of 43 used over 0.05 cores. |
 | 40 billion events on 400 machines: a p99 under 5 s, a bounded backlog, a cancel | **Missed** | [The analysts never ran](../where-the-time-goes.md). Loading took 698 s, and 4% was laid out. |
 | 1,000 workers over 200 GB, to the same limits | **Missed** | [251 of 347 queries timed out](the-three-sizes.md), before the causes were mended. Not run again. |
 
@@ -90,7 +91,7 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 |---|---|---|
 | Earlier versions, `RESTORE` and `UNDROP`, under load and kills | Met | [The scenario `versions`](the-check-at-b78bbde8.md#the-work-that-followed) |
 | They are bounded under a day's feed | Met in a unit test | [A checkpoint of 0.74 MB](../earlier-versions.md#what-a-days-feed-costs). No cluster ran that feed. |
-| A backup's place keeps its versions, may be a bucket, and survives a kill | Met | `test_backup_versions.py`. [Two backups to one bucket can race](../backups-keep-their-versions.md#buckets). |
+| A backup's place keeps its versions, may be a bucket, and survives a kill | Met | `test_backup_versions.py`, and [a backup that is paused](../backups-keep-their-versions.md#a-backup-that-is-paused) |
 | A backup's time falls on 2, 4 and 8 workers | **Missed** | [9.1, 7.0 and 7.1 s](../backups-keep-their-versions.md#does-the-time-fall-with-the-workers) |
 | A key for each machine | **Missed** | Not built: W29 |
 | A feed from Kafka, and `sync` past a Delta `OPTIMIZE` without a key | **Missed** | Not built |
@@ -100,12 +101,12 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 
 | Target | Verdict | Figure, and where it is from |
 |---|---|---|
-| `make test` ends 20 minutes after its build | **Missed** | [22 minutes](the-first-growth-on-one-engine.md) |
+| `make test` ends 20 minutes after its build | **Missed** | 27 minutes on this build, and [22 before](the-first-growth-on-one-engine.md) |
 | `cluster` is six services | Met | [It has 350 lines left](../services.md). |
 | No crate but `sql` has over 17,000 lines | Met | The largest is `execute`, with 16,700 in `src`, on this build. |
 | No circle of imports has over five files | **Missed** | [Each service's files are one circle](../services.md#what-is-left). |
 | The names are the field's | **Missed** | The same entry |
-| A manual of about 20,000 words | **Missed** | 31,100 in `docs/`, from 56,300 |
+| A manual of about 20,000 words | **Missed** | 30,000 in `docs/`, from 56,300 |
 | Joins are taken out of projections, if nothing needs them | Not measured | [It is still open](../a-cold-cluster.md#wrong-guesses). |
 | The metastore is simulated from a seed | **Missed** | Not built |
 | A newcomer follows a query and an `UPDATE` without doubling back | **Missed** | [Two readers did double back](a-walk-through-the-architecture.md). The mended text has had none. |
@@ -118,12 +119,13 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | The fault suite has what is new, with a planted lie for each rule | Met | `postings`, `seasons`, `sick_side_files`, `zones`, `by_value`, `versions`, and the feeds of `merges` |
 | The failures of `overload` and `embedded` with seed 130363 are explained and mended | **Missed** in part | [The late cancels were the recorder's, and the focus is inferred to be](the-promises-on-one-engine.md#late-cancels-and-a-focus-that-was-not-kept). The p99 of 16 s did not come again, and is not explained. |
 | The code for buckets is read against their documents | Not done | |
-| `make faults` whole, on a new seed | Not measured | |
+| `make faults` whole, on a new seed | **Missed** | [Nine of 53 scenarios were run](the-last-check.md#runs) on this build. Six pass, and `rush` and the two of overload miss their limits. |
 | `make coverage` | Not measured | [100 runs of each case](coverage-at-b78bbde8.md), before the sampler last changed |
-| TPC-H and TPC-DS equal DuckDB | Not measured | |
+| TPC-H and TPC-DS equal DuckDB | Met | [22 and 99 at scale 1](the-last-check.md#runs), on this build. Two of TPC-DS ran out of time in small steps. |
 | Loading is at most a fifth dearer than on `07c3d5eb` | Met | 21, 20 and 21 s on this build, for 28, 23 and 22 |
 | TPC-H, likewise | **Missed** | 0.98, 1.00 and 1.02 of DuckDB's CPU on this build, for 0.78, 0.75 and 0.77: 30% dearer |
 | Exact-only queries, likewise | Not measured | |
-| The last commit is timed against `6cc3c335` and `10e664c` | Not measured | |
-| It is measured beside DuckDB and ClickHouse, on the tables and already joined | Not measured | [From before the merge](the-final-figures.md#beside-duckdb-and-clickhouse) |
+| It is timed against `6cc3c335` | Met | [The mix costs about half](the-last-timings.md) on this build. |
+| And against `10e664c` | Not measured, when this was written | [The last timings](the-last-timings.md) have it if it was. |
+| It is measured beside DuckDB and ClickHouse, on the tables and already joined | Met | [6.5 to 8.0 times less CPU than the best to usable, and 2.2 to 3.2 to exact](the-last-timings.md), on this build |
 | The README is followed in a fresh clone, and the wheel installed from outside | Not measured | |
