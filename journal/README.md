@@ -225,6 +225,7 @@ Each says more in its header, or under `--help`.
 - [Tests judge the engine from outside, and are shown to bite](judging-from-outside.md)
 - [The fault suite](fault-suite.md)
 - [A shorter `make test`](a-shorter-make-test.md)
+- [Chance failures in the defect tests, from A to L](checks/chance-failures-in-the-defect-tests-1.md)
 - [Taking `cluster` apart](services.md)
 - [Chance failures in the Rust and client tests](checks/chance-failures-in-the-rust-and-client-tests.md)
 - [A shorter manual](a-shorter-manual.md)
