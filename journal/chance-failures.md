@@ -1,0 +1,37 @@
+# Tests that fail by chance
+
+## The problem
+
+Three times running, `make test` passed here and then failed in CI, each time in one test of about 4,000 that had not failed before: AF02, RF06 and SC04.
+A further run of the same tree failed in two others. So the fault was no single test, but a long tail of tests that each fail once in some tens or hundreds of runs.
+Mending each as it turned up had been the wrong guess: it removed one term of a long sum.
+
+## What it cost
+
+The one engine was not taken in as commits, and came back as files. It stands in this history as three commits on `6cc3c335`, the last of which is `0e8b08cc`.
+The hashes that the journal cites from that work, such as `b78bbde8` and `2fd20bee`, no longer resolve, and the designs that had been committed and then removed survive only as their entries describe them.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Run a failed test again by itself | Not taken. A fault test may not be rerun until it passes, and three of the causes below were the engine's. |
+| Move the doubtful tests out of `make test` | Not taken, for the same reason. |
+| Run the whole suite on too few cores | Tried, with 20 runners on 12 cores beside 128 workers. It did 8% of the suite in five minutes, and its two failures were put down to starvation. It also spoiled a rehearsal of the main job that ran beside it. |
+| Run only the 740 cases that have a fault or a wait, with random delays | Tried. With the test's own steps up to 0.7 s late, one failed, for a real fault of the engine. With the nodes' syncs and sends up to 80 ms late, none did. Both ran after the first mends from reading. A pass took 12 minutes on 12 cores. |
+| Loop the tests of single crates | It made the one known failure among them happen twice more, in the first 73 runs of their binaries. |
+| Read each such test, and ask which ordering it assumes that nothing promises | Taken. Three model readers found by far the most, and needed no processor. |
+
+The changed tests and their causes are in three records: [one](checks/chance-failures-in-the-defect-tests-1.md), [two](checks/chance-failures-in-the-defect-tests-2.md) and [three](checks/chance-failures-in-the-rust-and-client-tests.md).
+A model checker that wrote none of those changes [judged whether those to fault tests are as strict](checks/the-last-check.md).
+
+## Faults of the engine that this found
+
+- Ctrl-C was missed if it arrived together with a reply.
+- [A long computed text was copied for each group](bugs/a-computed-text-for-each-group.md), past a worker's memory, on some numbers of cores only.
+- [A member of etcd lacked the room to start after a clean stop](bugs/full-disks-under-the-catalog.md#a-start-after-a-clean-stop) on a full disk.
+
+## What is left
+
+The rate that remains was not measured: that needs tens of whole runs. The fault scenario `brief` judges one interval at three standard errors once it has 100 runs, which a sound engine fails in up to 1 run of 100.
+Its limit was left as it is. Once, on a starved host, a worker of `dealt::by_value::small_steps` ended with no line in its log, and no cause was found.
