@@ -28,7 +28,7 @@ A phase's shares are of all the workers' cores, up to the 90%. They leave out th
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | **Generating** | 90 | 41 | 43 | 56 | 90 | 73% | 0% | 0% | 1% | 23% | Slower machines, with the same work. |
 | **Loading**, four tables at once | **284** | **48** | 239 | 245 | 276 | 26% | 18% | 0% | 12% | 33% | The workers were nearly idle for some 30 s at the end of each of two parts. The last three machines had less to build, but had generated 1.4 to 2.1 times as slowly, and lost 20% to 32% to their hosts. |
-| **Laying out**, first askings included | **150** | **13** | 146 | 149 | 150 | 38% | 21% | 0% | 12% | 16% | All end together. The first askings took 4 to 69 s, by when a fifth was laid out. The rest went at 230 million rows a second. |
+| **Laying out**, first askings included | **150** | **13** | 146 | 149 | 150 | 38% | 21% | 0% | 12% | 16% | All end together. The first askings took 4 to 69 s, by when a fifth was laid out. The rest went at over 200 million rows a second. |
 | Seven runs to exact, at once | 16 | 3 | 15 | 16 | 16 | 28% | 6% | 0% | 7% | 54% | All end with the last query, `price_against_market`. |
 | **200 analysts**, with faults and writes | 492 | 490 | 485 | 486 | 489 | 30% | 9% | 0% | 8% | 47% | For queries. Two thirds of the nodes' work is in the background: runs to exact, and dealing. |
 | Their first 60 s | | | | | | 44% | 8% | 0% | 6% | 36% | Workers wrote 347 GiB, as much as in the other 430 s. |
@@ -48,8 +48,8 @@ Above 256 machines, this network delays a packet to a peer that has been sent no
 | The first minute | It has 14 of the 33 slowest queries. Twenty machines had just turned slow, and their partitions' other holders were cold. The corrector's own first query ran then too, so corrections began 57 s late. |
 | A coordinator is cut off | Five more were resumed or sent 3 to 7 s after that. No worker's fault shows in the tail as clearly. |
 | At other times | The other 14 are the two joins on other keys. The half-minutes' p99s were 2.5 to 5.5 s. |
-| A query costs more on more workers | The headline reads 2.7 times the rows that it does on 40, for 5 times the CPU. Workers opened 1,500 connections a second throughout. We did not find why. |
-| **The cancel** | Sixty runs to exact were left at once, and the nodes fell from 318 cores to 11. But 31 workers still used 0.10 to 0.45 from 2 s later, and most went on for 5 s. They were not computing: they sent 0.9 GiB a second and wrote it to disk. We take that for the files of stand-ins and spares, of which the analysts' 490 s had chosen 147 and 472. |
+| A query costs more on more workers | The headline reads 2.7 times the rows that it does on 40, for 5 times the CPU. The machines also opened 1,500 connections a second, the tunnels' included. We did not find why. |
+| **The cancel** | Sixty runs to exact were left at once, and the nodes fell from 318 cores to 11. But 31 workers still used 0.10 to 0.45 from 2 s later, and most went on for 5 s. They were not computing: they sent 0.9 GiB a second, and were writing to disk. We take that for the files of stand-ins and spares, of which the analysts' 490 s had chosen 147 and 472. |
 
 ### A tenth of the size
 
