@@ -229,7 +229,8 @@ Each says more in its header, or under `--help`.
 - [The fault suite](fault-suite.md)
 - [A shorter `make test`](a-shorter-make-test.md)
 - [Chance failures in the defect tests, from A to L](checks/chance-failures-in-the-defect-tests-1.md)
-- [Taking `cluster` apart](services.md)
+- [Chance failures in the defect tests, from M on](checks/chance-failures-in-the-defect-tests-2.md)
 - [Chance failures in the Rust and client tests](checks/chance-failures-in-the-rust-and-client-tests.md)
+- [Taking `cluster` apart](services.md)
 - [A shorter manual](a-shorter-manual.md)
 - [The work that is kept aside](the-work-that-is-kept-aside.md)
