@@ -1,7 +1,7 @@
 # Chance failures in the Rust and client tests
 
 Every cluster test and client test was read for an order of events that the product does not promise, as were the unit tests that use time or threads.
-The suspects were then repeated on twelve cores with a load of 150 to 650. No limit was loosened, and a tester who did not write the changes checked them.
+The suspects were then repeated on twelve cores with a load of 150 to 650. About 200 of the 217 cluster tests ran there at least once. No limit was loosened, and a tester who did not write the changes checked them.
 
 ## A fault of the product
 
@@ -11,7 +11,7 @@ The suspects were then repeated on twelve cores with a load of 150 to 650. No li
 
 | Test | Failed | Cause | Change |
 |---|---|---|---|
-| `loading::a_coordinator_that_is_paused_in_mid_load_*` | 2 of 3 | A coordinator leaves a note of its files every second, and the sweep spares those for a day. The test waited for all to be swept. | The second coordinator joins only after the pause. One that is alone leaves no note. |
+| `loading::a_coordinator_that_is_paused_in_mid_load_*` | 2 of 3 | A coordinator leaves a note of its files every second, and the sweep spares those for a day. The test waited for all to be swept. | The second coordinator joins only after the pause. One that is alone leaves no note, so the test now covers only such a sleeper. It passed 12 of 12. |
 | `partitioned::an_index_is_kept_*` | 3 of 4 | With three copies, building the index moved no rows, and the load decided which workers had to be sent the plan. | One copy: 2.0 MB and then 46 kB. |
 | `side_files::a_correction_does_not_send_*` | 2 of 5, in a probe | Each worker is sent the list of outliers with its first task, so the load decided which query paid. | One worker, and a longer list. With three workers and one copy, other traffic would have hidden the list. |
 
@@ -40,6 +40,7 @@ Every Python and Node.js package of the tests is now pinned, in `scripts/constra
 | Do the queries of `dealt::by_value` stop early? | In 100 runs of 100 each, having read at most 38%. |
 | Does a hot key flood an owner? | In 100 runs the busiest had at most 1.67 times the mean, and as a rule 1.13. The limit is 2. |
 | `rounds::a_client_that_does_not_read_*` | It failed when the query took over 30 s, after which such a client is cut off. That was starvation. |
+| The self-join on `rpad` in `greedy::no_query_*` | It passed its 60 s once. It takes 35 core-seconds, before the fix and after, and was getting half a core. |
 
 **Not explained.** Once, a worker of `dealt::by_value::small_steps_*` vanished in mid-query. It logged nothing, and the kernel logged no fault and no lack of memory, which points to a SIGKILL from outside.
 Several suites were running, and process ids came round every few minutes. No test was found that signals a stale one.
