@@ -1,7 +1,7 @@
 # Chance failures in the Rust and client tests
 
 Every cluster test and client test was read for an order of events that the product does not promise, as were the unit tests that use time or threads.
-The suspects were then repeated on twelve cores with a load of 150 to 650. About 200 of the 217 cluster tests ran there at least once. No limit was loosened, and a tester who did not write the changes checked them.
+The suspects were then repeated on twelve cores with a load of 150 to 650. About 200 of the 217 cluster tests ran there at least once. No limit was loosened, and a tester who did not write the changes checked them, but for the longer sleep.
 
 ## A fault of the product
 
