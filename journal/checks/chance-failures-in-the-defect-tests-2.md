@@ -32,6 +32,6 @@ after the repair to succeed, which no document promises. It found the others as 
 - **Order within a module.** A runner may steal a module's later tests, and run them on one cluster before the earlier ones. 450 tests of 18 such files pass in reverse order.
 - **Coverage.** In one run of `picked_rows` and `rows_as_squares`, every sample held in over 95% of its intervals, and the bound is five standard errors below that.
   The samples of 20 runs in `stored_order` would each miss it once in 3,000 at a true 95%.
-- **Limits of time.** P04 takes 60 to 80 of its 240 s, and missed that at a load of 490 on 12 cores. Many others assume that no node is kept from running for 450 ms, after which it counts as silent.
+- **Limits of time.** P04 takes 60 to 80 of its 240 s, and missed that at a load of 490 on 12 cores. The thinnest margin found is that of `runaways`' `many_users_with_a_long_query_each`: 9 of its 15 s, or 17 core-seconds on two cores. It missed that in two runs of four when other programs shared those cores. Many others assume that no node is kept from running for 450 ms, after which it counts as silent.
 
 A wrong guess: the reading cleared the test of spills for the number of attempts that it could spoil, and missed the probe. A full run found that.
