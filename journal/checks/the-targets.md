@@ -48,7 +48,8 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | 4 billion events on 40 machines: a p99 under 2 s | **Missed** | [2.14 s](../../docs/performance.md#the-main-job) on this build, after 44, 3.8 and 33 s. The brief's 5 s is met. |
 | There, no row is lost when the power is cut | Met | None in that run, with ten machines cut at once |
 | There, all work stops within 2 s of a cancel | Met | No node of 43 used over 0.05 cores. |
-| 40 billion events on 400 machines: a p99 under 5 s, a bounded backlog, a cancel | **Missed** | [The analysts never ran](../where-the-time-goes.md). Loading took 698 s, and 4% was laid out. |
+| 40 billion events on 400 machines: a p99 under 5 s, and a bounded backlog | Met | [3.65 s over 3,218 queries, and a backlog of at most 15](../../docs/performance.md#the-main-job), in one run. The aim of 1 s is missed. |
+| There, all work stops within 2 s of a cancel | **Missed** | 31 of 400 workers still used 0.10 to 0.45 cores. |
 | 1,000 workers over 200 GB, to the same limits | **Missed** | [251 of 347 queries timed out](the-three-sizes.md), before the causes were mended. Not run again. |
 
 ## What an answer costs
