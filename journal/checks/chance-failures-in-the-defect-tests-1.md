@@ -2,7 +2,7 @@
 
 A full run failed three times in a row, each time on one test that had passed before. So a model tester read every test of
 `tests/defects/test_[a-l]*.py` and `test_operators_tools.py`, and asked what order of events it assumes that the product does not promise.
-A model checker read each change to a test that injects a fault, and found it as strict or stricter.
+A model checker read each change to a test that injects a fault, and found it as strict or stricter. That to `test_copies.py` came later, and another model reader found the same.
 
 ## Changed
 
