@@ -1,7 +1,7 @@
 # The last timings
 
 The engine of `0e8b08cc` ran in turn with earlier builds, three times each. Several figures in a cell are one for each run, in order. The later fixes, such as [the warm-up](../warming-the-other-holders.md), were not timed here.
-The data is 100 million events that are sharded by their own key, on six workers with two copies, once `--layout auto` had settled. A query's cost is the median of five askings with fresh literals, and DuckDB judged every exact answer.
+Unless a section says otherwise, the data is 100 million events that are sharded by their own key, on six workers with two copies, once `--layout auto` had settled. A query's cost is the median of five askings with fresh literals, and DuckDB judged every exact answer.
 The mix weighs seven queries, and "times less CPU" is against DuckDB on the same tables. The drivers are not in this repository.
 
 ## Against the release `6cc3c335`
@@ -61,4 +61,17 @@ In both builds, all 22 answers of TPC-H equalled DuckDB's, and 14 had an interva
 
 ## Against the first version
 
-This engine has not been timed against `10e664c`. [An earlier build was](the-final-figures.md#against-the-first-version).
+The first version has no layouts, so here the tables are sharded by their join key and both builds have a fixed layout. They had another fresh machine of 32 cores. Its cores waited 126 s for their host in the first version's first run, and under 5 s in the others.
+
+| | `10e664c` | This engine |
+|---|---|---|
+| The mix to usable, times less CPU | 4.7, 5.2, 4.4 | 11.8, 11.7, 11.7 |
+| The mix to exact, times less CPU | 3.5, 4.0, 3.4 | 10.5, 10.5, 10.7 |
+| The headline to usable, core-s | 1.80, 1.78, 2.44 | 0.58, 0.64, 0.60 |
+| The headline to exact, core-s | 1.67, 1.77, 2.55 | 0.61, 0.70, 0.58 |
+| `price_against_market` to usable, core-s | 7.37, 6.14, 6.57 | 1.17, 1.02, 1.39 |
+| `margin_share_by_region` to usable, core-s | 0.35, 0.42, 0.42 | **0.88, 0.94, 0.85** |
+| Loading, s | 39, 23, 23 | 13, 14, 14 |
+
+**With a fixed layout and this many rows, six of the seven queries were usable only once all was read.** The first version stopped early in four. This engine's scattered rounds give way to a plain scan
+[when that is cheaper](../../docs/estimator.md#1-the-design-design), which is the likely cause. So the gain here is almost all the scan's, and `margin_share_by_region` costs twice as much to be usable as it did.
