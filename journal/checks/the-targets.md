@@ -23,7 +23,7 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 |---|---|---|
 | A quick profile, `make check` and `make quick` | Met | The Makefile |
 | What earlier releases stored opens whole | Met | `test_upgrade.py`, formats 13 to 17 |
-| It has landed | Not yet, when this was written | |
+| It is on the main branch | Met | After the whole of `make test` |
 | `make demo` ends exact | Met | [On the merge](the-promises-on-one-engine.md#runs-on-the-merge) |
 | All the outside defects pass but CA42 | **Missed** | [641 of 646](the-last-check.md#runs) on this build. The other four look for words of plans or of the manual. |
 | The outside checker of promises is clean on a new seed | Met | [No violation of 28 rules](the-last-check.md#runs) on this build |
@@ -127,6 +127,6 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | TPC-H, likewise | **Missed** | 0.98, 1.00 and 1.02 of DuckDB's CPU on this build, for 0.78, 0.75 and 0.77: 30% dearer |
 | Exact-only queries, likewise | Not measured | |
 | It is timed against `6cc3c335` | Met | [The mix costs about half](the-last-timings.md) on this build. |
-| And against `10e664c` | Not measured, when this was written | [The last timings](the-last-timings.md) have it if it was. |
+| And against `10e664c` | Met | [The mix costs 0.4 times as much to usable, and a third to exact](the-last-timings.md#against-the-first-version), with a fixed layout. One query costs twice as much to usable. |
 | It is measured beside DuckDB and ClickHouse, on the tables and already joined | Met | [6.5 to 8.0 times less CPU than the best to usable, and 2.2 to 3.2 to exact](the-last-timings.md), on this build |
 | The README is followed in a fresh clone, and the wheel installed from outside | Not measured | |
