@@ -216,8 +216,9 @@ def test_supersets_stop_cancels_a_query_of_its_own_token_through_any_coordinator
 def test_a_client_that_reads_slowly_and_steadily_gets_its_whole_answer(db):
     with socket.socket(fileno=os.dup(db.fileno())) as wire:
         wire.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10)
-    rows, slow_until = db.cursor().stream("SELECT id, lane FROM many"), time.monotonic() + 35
-    count = 0
+    rows = db.cursor().stream("SELECT id, lane FROM many")
+    # The coordinator's 30 s begin when the buffers on the way are full, which is some time after the first row.
+    count, slow_until = bool(next(rows)), time.monotonic() + 45
     while time.monotonic() < slow_until:
         count += bool(next(rows))
         time.sleep(0.05)
@@ -255,7 +256,6 @@ def test_EC06_a_parameter_beside_a_stored_instant_is_asked_for_as_one(db):
     assert db.pgconn.describe_prepared(b"since").param_type(0) == psycopg.postgres.types["timestamptz"].oid
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.NotSupportedError, reason="W72: such a sum is an interval")
 def test_W72_a_sum_of_durations_that_is_taken_apart_is_a_key(db):
     span = "(TIMESTAMP '2026-01-02 20:00' - TIMESTAMP '2026-01-01')"
     assert db.execute(f"SELECT hour(s) FROM (SELECT {span} + {span} AS s) q GROUP BY s").fetchall() == [(40,)]

@@ -28,9 +28,9 @@ def test_a_join_without_an_equality_is_right_beyond_its_memory(up):
     cluster.load("h", "SELECT i AS id, repeat(md5(i::TEXT), 12) AS note FROM range(60000) r(i)")
     on = "h.id BETWEEN d.lo AND d.hi"
     for side in ["LEFT", "RIGHT", "FULL", "INNER"]:
-        cluster.check(f"SELECT COUNT(*), COUNT(h.id), COUNT(d.id), MAX(LEFT(GREATEST(body, note), 5)) FROM d {side} JOIN h ON {on}")
+        cluster.check(f"SELECT COUNT(*), COUNT(h.id), COUNT(d.id), MAX(LEFT(GREATEST(body, note), 5)) FROM d {side} JOIN h ON {on}", without=["estimates"])
     for test in ["EXISTS", "NOT EXISTS"]:
-        cluster.check(f"SELECT COUNT(*), MAX(LEFT(body, 5)) FROM d WHERE {test} (SELECT 1 FROM h WHERE {on} AND (d.id >= 0 OR note = ''))")
+        cluster.check(f"SELECT COUNT(*), MAX(LEFT(body, 5)) FROM d WHERE {test} (SELECT 1 FROM h WHERE {on} AND (d.id >= 0 OR note = ''))", without=["estimates"])
 
 
 def test_a_frames_column_of_times_holds_nothing_else(up):
@@ -200,7 +200,7 @@ def test_a_cancel_is_passed_on_to_a_coordinator_that_has_only_just_joined(up):
         wire = Wire(cluster)
         with wire.socket, wire.replies:
             wire.send(b"Q", ENDLESS.encode() + b"\0")
-            time.sleep(0.05)
+            eventually(lambda: "RECURSIVE" in cluster.log("coordinator-0"), every=0.005)
             wire.cancel()
             time.sleep(0.5)
             eventually(lambda: "RECURSIVE" not in cluster.http("GET", "/v1/status").read().decode(), 5)

@@ -32,7 +32,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from adbc_driver_flightsql import dbapi as flight_sql
-from harness import BINARY, Refused, eventually
+from harness import BINARY, Refused, eventually, reserved_port
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
@@ -137,10 +137,8 @@ def embedded(tmp_path, monkeypatch):
 
 @pytest.fixture(scope="module")
 def store_url():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        at = free.getsockname()[1]
-    command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(at)]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
+    command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port"]
+    with reserved_port() as at, subprocess.Popen([*command, str(at)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
         try:
             eventually(lambda: socket.socket().connect_ex(("127.0.0.1", at)) == 0)
             yield f"http://127.0.0.1:{at}"
@@ -1834,8 +1832,11 @@ def test_a_string_keeps_its_quotes_in_a_column_that_is_named_json(up, tmp_path):
     cluster.run("load", "t", file, "--type", "p=JSON", "--null", "-")
     assert column(cluster, "SELECT p FROM t ORDER BY id") == ['{"c":1}', *map(json.dumps, values[1:-1]), None]
     assert column(cluster, "SELECT p->>'c' FROM t ORDER BY id") == ["1"] + [None] * 5
-    cluster.run("load", "t", file, "--type", "p=VARCHAR", "--replace")
-    assert column(cluster, "SELECT p FROM t WHERE id = 2") == ["abc"]
+    cluster.run("load", "u", file, "--type", "p=VARCHAR")
+    assert column(cluster, "SELECT p FROM u WHERE id = 2") == ["abc"]
+    # The table's column stays JSON, which a string without its quotes is not.
+    assert "is not JSON" in cluster.run("load", "t", file, "--type", "p=VARCHAR", "--replace", check=False).stderr
+    assert column(cluster, "SELECT p FROM t WHERE id = 2") == ['"abc"']
 
 
 def test_a_load_says_that_an_empty_string_among_numbers_is_null(up, tmp_path):

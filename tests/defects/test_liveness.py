@@ -154,6 +154,9 @@ class Query:
         last = self.lines[-1] if self.lines else {"state": "no line"}
         return last["error"]["code"] if "error" in last else last["state"]
 
+    def first_state(self):
+        return eventually(lambda: self.lines)[0].get("state")
+
     def disconnect(self):
         with contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
@@ -305,7 +308,7 @@ def test_a_long_statement_that_is_quick_to_plan_gets_its_projection(up):
     cluster.load("e", "SELECT i AS id, (hash(i) % 1000000)::BIGINT AS k, i % 100 AS x FROM range(3000000) r(i)", "--shard-key id")
     cluster.load("p", "SELECT i AS id, i AS k, i % 7 AS v FROM range(1000000) r(i)", "--shard-key id")
     sql = f"SELECT v, SUM(x) FROM e JOIN p ON e.k = p.k GROUP BY 1 /* {'x' * 40000} */"
-    eventually(lambda: cluster.sql(sql) and cluster.sql("SHOW PROJECTIONS"))
+    eventually(lambda: cluster.sql(sql, without=["joined_columns"]) and cluster.sql("SHOW PROJECTIONS"))
 
 
 def test_H07_abandoned_plans_hold_up_nobody(start):
@@ -468,7 +471,8 @@ def test_H16_queries_that_wait_out_an_outage_hold_up_no_others(start):
     cluster = start("--workers 3 --copies 1")
     for n in range(8):
         cluster.load(f"t{n}", "SELECT 1 AS id")
-    cluster.kill("worker-0")
+    # Which worker has which table depends on the order in which they joined.
+    cluster.kill(max(cluster.nodes, key=lambda name: len(list(cluster.dir.glob(f"data/{name}/segments/*")))))
     asked = {}
     for n in range(8):
         query = Query(cluster, f"SELECT id FROM t{n}")
@@ -554,6 +558,16 @@ def test_H22_a_shuffled_join_on_full_disks_ends(start):
         fill_disk(cluster, worker)
     cluster.check("SELECT SUM(x) FROM a")
     assert Query(cluster, sql, without=without).outcome(30) not in ("running", "waiting")
+
+
+def test_a_shuffled_join_does_without_an_owner_whose_disk_is_full(start):
+    cluster = start("--workers 3 --layout fixed --worker-flag=--shuffle-memory=16")
+    for table in "ab":
+        cluster.load(table, "SELECT i AS id, (hash(i) % 200000)::BIGINT AS k, hash(i + 1) % 1000 AS x FROM range(1500000) r(i)", "--shard-key id")
+    fill_disk(cluster, "worker-0")
+    without = ["cached_lookups", "sought_lookups", "gathered_lookups", "partitioned_lookups"]
+    last = cluster.last("SELECT SUM(a.x * b.x) FROM a JOIN b ON a.k = b.k", without=without)
+    assert last["state"] == "exact" and "no more estimates" not in json.dumps(last)
 
 
 def test_H23_a_rollup_under_a_window_spills(start):
@@ -692,7 +706,7 @@ def test_H31_a_rolling_restart_fails_no_statement(start):
     """While one of two coordinators drains, the statements that it refuses go to the other."""
     cluster = start("--workers 2 --coordinators 2")
     cluster.load("t", "SELECT 1 AS id")
-    assert Query(cluster, ENDLESS).outcome(1) == "running"
+    assert Query(cluster, ENDLESS).first_state() == "running"
     os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
     time.sleep(0.5)
     for sql in ["SELECT COUNT(*) FROM t", "INSERT INTO t VALUES (2)"]:
@@ -703,7 +717,7 @@ def test_H31_a_rolling_restart_fails_no_statement(start):
 def test_H31_nor_does_it_fail_a_write_from_python_or_an_export(start):
     cluster = start("--workers 2 --coordinators 2")
     cluster.load("t", "SELECT 1 AS id")
-    assert Query(cluster, ENDLESS).outcome(1) == "running"
+    assert Query(cluster, ENDLESS).first_state() == "running"
     os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
     time.sleep(0.5)
     for _ in range(10):

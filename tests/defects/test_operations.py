@@ -46,10 +46,10 @@ def give_clock(cluster, names, offset):
     return set_clock
 
 
-def expire(cluster, table):
-    """Returns once a retention of a year has deleted something."""
+def expire(cluster, table, max_gap="100 years"):
+    """Returns once a retention of a year has deleted something. No gap holds it, so only its doubt of the clocks can."""
     before = count(cluster, table)
-    cluster.sql(f"ALTER TABLE {table} SET (retention = '1 year')")
+    cluster.sql(f"ALTER TABLE {table} SET (retention = '1 year', max_gap = '{max_gap}')")
     eventually(lambda: count(cluster, table) < before)
 
 
@@ -220,7 +220,9 @@ def test_a_coordinator_that_is_stopping_begins_no_undo_and_another_does(up):
     with contextlib.closing(guest):
         guest.request("GET", "/v1/status", headers={"Authorization": f"Bearer {cluster.token}"})
         guest.getresponse().read()
-        guest.request("POST", "/v1/query", headers={"Authorization": f"Bearer {cluster.token}", "Content-Length": "99"})
+        unfinished = {"Content-Length": "99", "Expect": "100-continue"}
+        guest.request("POST", "/v1/query", headers={"Authorization": f"Bearer {cluster.token}", **unfinished})
+        assert b"100 Continue" in guest.sock.recv(100)
         os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
 
         def is_stopping():

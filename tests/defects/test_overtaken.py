@@ -16,6 +16,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from harness import Refused, eventually
+from sources import answer
 
 
 @pytest.fixture(scope="module")
@@ -180,7 +181,7 @@ def test_the_history_calls_no_load_cancelled_that_took_effect(up):
         eventually(lambda: sources(cluster, "t", "x")["has_load"])
         link.shutdown(socket.SHUT_WR)
         assert link.recv(1) == b""
-    [[error]] = eventually(lambda: cluster.sql("SELECT error FROM query_history WHERE action = 'load'"))
+    [[error]] = eventually(lambda: answer(cluster, "SELECT error FROM query_history WHERE action = 'load'"))
     assert "may have taken effect" in error
 
 
@@ -204,9 +205,12 @@ def test_a_resume_does_not_put_back_the_clock_of_a_statement_timeout(up, streams
     assert ending["error"]["code"] == "timeout"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RA09: a replay must repeat its token")
-def test_RA09_the_time_of_a_replay_counts_at_the_next_resume(up):
-    cluster = up("--workers 1 --layout fixed")
+ELSEWHERE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RA09: a replay must repeat its token")
+
+
+@pytest.mark.parametrize("next_at", [0, pytest.param(1, marks=ELSEWHERE)], ids=["same_coordinator", "another"])
+def test_RA09_the_time_of_a_replay_counts_at_the_next_resume(up, next_at):
+    cluster = up("--workers 1 --layout fixed --coordinators 2")
     cluster.load("t", "SELECT i AS id FROM range(2000000) t(i)")
     sql = "SELECT SUM(id % 7) FROM t"
     stopped = cluster.last(sql, until=0.2)
@@ -218,7 +222,7 @@ def test_RA09_the_time_of_a_replay_counts_at_the_next_resume(up):
     cluster.resume("worker-0")
     cluster.sql("ALTER USER admin SET statement_timeout = '15s'")
     try:
-        ending = cluster.last(sql, resume=update["resume"], until=0.2)
+        ending = cluster.last(sql, resume=update["resume"], until=0.2, url=cluster.urls[next_at])
     except Refused as refusal:
         ending = json.loads(refusal.body)
     if "error" not in ending:

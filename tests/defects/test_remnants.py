@@ -1,6 +1,7 @@
-"""Open bugs, mostly what is left of those that were fixed in part. Each has a line under the README's known issues."""
+"""Open bugs, mostly what is left of those that were fixed in part. Each has a line in docs/known-issues.md."""
 
 import contextlib
+import datetime
 import http.client
 import http.server
 import json
@@ -18,6 +19,7 @@ from test_durability import count
 from test_lake import postgres
 from test_liveness import Query
 from test_operations import LONG_AGO, RECENT, expire, give_clock
+from test_query_history import whole_history
 from test_security import ask, stream_of, with_payroll
 
 
@@ -52,8 +54,9 @@ def test_rows_outlast_clocks_that_no_node_has_ever_seen_right_and_that_have_date
         (Path(node["data_dir"]) / "clock").unlink(missing_ok=True)
     give_clock(cluster, [], "+730d")
     cluster.load("t", f"{RECENT} UNION ALL {LONG_AGO}", "--time-column day")
+    cluster.sql(f"ALTER TABLE t SET (newest_day = '{datetime.date.today()}')")
     cluster.sql("INSERT INTO t SELECT 0, current_date")
-    expire(cluster, "t")
+    expire(cluster, "t", max_gap="7 days")
     assert count(cluster) == 101
 
 
@@ -230,7 +233,7 @@ def test_a_coordinator_that_stops_last_and_is_retired_leaves_its_history(up):
     cluster.manage("stop", "coordinator-1")
     cluster.start("coordinator-0")
     cluster.run("retire", "coordinator-1")
-    rows = cluster.sql(asked)
+    rows = whole_history(cluster, asked)
     expect(rows == [[1]], rows)
 
 
@@ -248,7 +251,7 @@ def test_an_only_coordinator_that_is_stopped_leaves_its_history(up, has_table):
     cluster.start("coordinator-0")
     cluster.sql("SELECT 1")
     eventually(lambda: isinstance(ask(cluster, asked), list))
-    rows = cluster.sql(asked)
+    rows = whole_history(cluster, asked)
     expect(rows == [[1]], rows)
 
 
@@ -547,14 +550,14 @@ def test_a_coordinator_that_stops_after_its_workers_leaves_its_history(up):
     cluster.manage("up")
     cluster.sql("SELECT 1")
     eventually(lambda: isinstance(ask(cluster, asked), list))
-    rows = cluster.sql(asked)
+    rows = whole_history(cluster, asked)
     expect(rows == [[1]], rows)
 
 
 def test_a_parameter_that_drivers_send_is_read(up):
     """test_instants.py has JDBC's `setTimestamp`."""
     cluster = up("--workers 1")
-    cluster.sql("CREATE TABLE t AS SELECT 1 AS n, TIMESTAMP '2026-01-01 10:00:00' AS at")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
     with postgres(cluster) as db:
         assert db.execute("SELECT COUNT(*) FROM t WHERE n = ANY(%s)", [[1, 2]]).fetchall() == [(1,)]
 
@@ -643,6 +646,7 @@ def test_a_parameter_may_stand_where_a_constant_does(up, value, parameter):
         assert db.execute(f"SELECT {value} FROM t", [parameter]).fetchall() == [(1,)]
 
 
+@pytest.mark.speed
 @pytest.mark.xfail(raises=StillOpen, strict=False)
 def test_a_shuffled_join_in_small_steps_costs_little_more_than_at_once(up):
     """It compares time on the processor, which varies."""

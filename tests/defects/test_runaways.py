@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import itertools
 import json
 import os
 import signal
@@ -412,11 +413,28 @@ def test_a_correction_ends_at_its_timeout_and_changes_nothing(start):
     assert not busy_nodes(cluster)
     workers = ["worker-0", "worker-1"]
     list(map(cluster.pause, workers))
-    outcome = Query(cluster, "ALTER TABLE t DROP COLUMN s").outcome(10)
+    outcome = Query(cluster, "UPDATE t SET s = NULL").outcome(10)
     list(map(cluster.resume, workers))
     assert outcome == "timeout"
     cluster.sql("ALTER USER ALL SET statement_timeout = off")
     cluster.check("SELECT COUNT(s), SUM(a) FROM t")
+
+
+def test_a_dropped_column_that_no_worker_has_confirmed_is_neither_acknowledged_nor_called_a_timeout(start):
+    """It is a single entry in the catalog, so it has begun to commit at once, and `timeout` would promise that nothing changed."""
+    cluster = start("--workers 2 --partitions 4")
+    cluster.load("t", ROWS.format(500_000), "--shard-key id")
+    cluster.sql("ALTER USER ALL SET statement_timeout = '1s'")
+    workers = ["worker-0", "worker-1"]
+    list(map(cluster.pause, workers))
+    outcome = Query(cluster, "ALTER TABLE t DROP COLUMN s").outcome(30)
+    list(map(cluster.resume, workers))
+    assert outcome == "outcome_unknown"
+    cluster.sql("ALTER USER ALL SET statement_timeout = off")
+    if len(cluster.sql("SELECT * FROM t LIMIT 1")[0]) == 4:
+        cluster.duckdb.execute("ALTER TABLE t DROP COLUMN s")
+    cluster.check("SELECT * FROM t WHERE h < 100")
+    cluster.check("SELECT COUNT(*), SUM(a), SUM(h), SUM(x) FROM t")
 
 
 def test_the_part_around_a_subquerys_bounds_is_listed_and_can_be_cancelled_by_its_id(start):
@@ -510,3 +528,33 @@ def test_no_thread_of_a_sandbox_ends_while_it_is_being_detached(up, tmp_path):
     for _ in range(5):
         cluster.check("SELECT i FROM t ORDER BY 1 LIMIT 3")
     assert not [name for name in cluster.nodes if "being detached" in cluster.log(name)]
+
+
+def test_lists_of_texts_are_sorted_across_workers_and_pass_over_nulls(start):
+    cluster = start("--workers 2")
+    texts = "CASE WHEN i % 7 > 0 AND i % 50 > 0 THEN repeat(md5((i % 40)::TEXT), (i % 3)::INT) END"
+    cluster.load("t", f"SELECT i AS id, i % 50 AS g, NULLIF(i % 9, 4) / 2 AS x, {texts} AS s FROM range(5000) r(i)", "--shard-key id")
+    lists = ["s, ',' ORDER BY x DESC NULLS FIRST, id", "s, '' ORDER BY x, id DESC", "DISTINCT s, '; ' ORDER BY s DESC"]
+    for call in [*(f"string_agg({it})" for it in lists), "length(string_agg(DISTINCT s, ','))"]:
+        for rest in ["", "GROUP BY g", "WHERE id < 0", "GROUP BY ROLLUP (g % 2)"]:
+            cluster.check(f"SELECT {call}, COUNT(*) FROM t {rest}")
+    with pytest.raises(AssertionError, match="DISTINCT"):
+        cluster.sql("SELECT string_agg(DISTINCT s, ',' ORDER BY id) FROM t")
+
+
+def test_a_starved_querys_turn_does_not_stop_its_own_users_other_queries(up):
+    log = "info,ballpark_scheduler::scatter=debug"
+    cluster = up("--workers 1 --partitions 2 --layout fixed --worker-flag=--threads=1", BALLPARK_LOG=log)
+    # One row takes many minutes.
+    texts = "IF(i = 777777, repeat('ab', 400000), '') AS one, IF(i = 777777, repeat('cd', 400000), '') AS other"
+    cluster.load("t", f"SELECT i AS id, 100 + i % 10 AS a, {texts} FROM range(3000000) r(i)", "--shard-key id")
+    sql = "SELECT SUM(a) FROM t WHERE levenshtein(one, other) = 0"
+    for seed in range(30):
+        with contextlib.closing(cluster.updates(sql, seed=seed, seconds=300)) as updates:
+            # One first round in eight has that row, and its query never comes to run in the background.
+            if any(update["rows"] for update in itertools.islice(updates, 10)):
+                next(_ for _ in updates if "takes its turn" in cluster.log("coordinator-0"))
+                for _ in range(3):
+                    cluster.check("SELECT SUM(a) FROM t")
+                return
+    pytest.fail("no query had an estimate")

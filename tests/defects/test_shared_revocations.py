@@ -211,8 +211,9 @@ def test_OF06_a_revoke_ends_the_export_of_a_table(up):
     ada = issue(cluster, "ada", "reader", "hr")
     cluster.pause("worker-0")
     with cluster.http("POST", "/v1/export", {"table": "payroll"}, ada) as reply:
-        # It is committed, though it cannot be acknowledged until the worker is back.
+        # It is committed after its first line, and cannot be acknowledged until the worker is back.
         next(revoking := cluster.updates("REVOKE SELECT ON payroll FROM hr"))
+        eventually(lambda: not may(cluster, ada, "DESCRIBE payroll"))
         cluster.resume("worker-0")
         pytest.raises(http.client.IncompleteRead, reply.read)
     assert list(revoking)[-1]["state"] == "exact"
@@ -220,7 +221,7 @@ def test_OF06_a_revoke_ends_the_export_of_a_table(up):
     assert eventually(lambda: answer(cluster, asked)) == [["forbidden"]]
 
 
-@pytest.mark.parametrize("how", ["shut_out", "revoked"])
+@pytest.mark.parametrize("how", ["shut_out", "revoked", "nologin"])
 def test_OF07_a_user_who_has_lost_their_rights_commits_nothing(up, how):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t (id BIGINT)")
@@ -232,6 +233,8 @@ def test_OF07_a_user_who_has_lost_their_rights_commits_nothing(up, how):
         cluster.sql(f"ALTER USER bo SET max_queries = {0 if how == 'shut_out' else 9}")
         if how == "revoked":
             delete_line(cluster.dir / "credentials/tokens", "bo")
+        if how == "nologin":
+            cluster.sql("ALTER USER bo NOLOGIN")
         yield rows.serialize().to_pybytes() + b"\xff" * 4 + bytes(4)
 
     with closing(psycopg.connect(cluster.urls[0].replace("http://", f"postgres://any:{token}@"))) as db:

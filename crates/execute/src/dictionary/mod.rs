@@ -3,17 +3,23 @@
 //! Every key column becomes one 64-bit word for each row, so one tight loop serves all types, and two narrow
 //! columns share a word. A lone small word, which is what most ids are, indexes an array and is never hashed.
 
+mod axes;
+mod grid;
 mod packing;
 mod table;
 mod words;
 
+use std::hint::select_unpredictable;
+
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::take;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, UInt32Type};
 use ballpark_error::Result;
 use ballpark_memory::compact;
 
+pub use self::axes::Axes;
+pub use self::grid::Grid;
 use self::packing::Packing;
 use self::table::{BLOCK_ROWS, Table};
 use self::words::{Spellings, words};
@@ -54,6 +60,11 @@ impl Dictionary {
         }
     }
 
+    /// Of one column whose words are below `limit`, which all index the array.
+    pub fn direct(limit: usize) -> Self {
+        Self { direct: vec![ABSENT; limit], direct_limit: limit as u64, ..Self::new(1, 0) }
+    }
+
     pub fn len(&self) -> usize {
         self.len as usize
     }
@@ -86,7 +97,11 @@ impl Dictionary {
         for (first, ids) in (0..).step_by(BLOCK_ROWS).zip(ids.chunks_mut(BLOCK_ROWS)) {
             self.probe(&packed, first, ids);
             if let Some(nulls) = &nulls {
-                (first..).zip(&mut *ids).for_each(|(row, id)| *id |= ABSENT * u32::from(nulls.is_null(row)));
+                // A lone column has only one key with a NULL in it.
+                let null = if keys.len() == 1 { self.with_nulls.find(&[0, 0]) } else { ABSENT };
+                (first..)
+                    .zip(&mut *ids)
+                    .for_each(|(row, id)| *id = select_unpredictable(nulls.is_null(row), null, *id));
             }
             for &at in absent(ids, &mut unknown) {
                 let (row, known) = (first + usize::from(at), self.len);
@@ -219,6 +234,16 @@ pub fn nulls_of(keys: &[ArrayRef]) -> Option<NullBuffer> {
     union.filter(|nulls| nulls.null_count() > 0)
 }
 
+/// The values that some codes stand for. A computed text may be no view, and is then copied for each code.
+fn spell_out(values: &ArrayRef, codes: &dyn Array) -> Result<ArrayRef> {
+    if let (Some(texts), Some(codes)) =
+        (values.as_string_opt::<i32>(), codes.as_primitive_opt::<UInt32Type>())
+    {
+        ballpark_memory::afford(codes.iter().flatten().map(|code| texts.value(code as usize).len()).sum())?;
+    }
+    Ok(take(values, codes, None)?)
+}
+
 /// A dictionary that also remembers its keys, to give them back.
 #[derive(Debug)]
 pub struct Keys {
@@ -251,7 +276,7 @@ impl Keys {
         let firsts = UInt32Array::from(firsts);
         if !firsts.is_empty() {
             let kept = |key: &ArrayRef| match key.as_any_dictionary_opt() {
-                Some(coded) => Ok(compact(&take(coded.values(), coded.keys(), None)?)),
+                Some(coded) => Ok(compact(&spell_out(coded.values(), coded.keys())?)),
                 None => Ok(compact(key)),
             };
             self.firsts.push(take_all(keys, &firsts)?.iter().map(kept).collect::<Result<_>>()?);

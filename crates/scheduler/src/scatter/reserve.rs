@@ -4,6 +4,9 @@
 //! background stage that has waited long takes a *turn*: what is left of it is sent again, ahead of everything.
 //! A coordinator gives one turn at a time, in order of asking, and rests after each.
 //!
+//! A turn is not cut short, since a task that is withdrawn loses its work, and a long one might then never end. But its tasks
+//! are nobody's in the workers' [pools](crate::pool), so after a second every query passes one.
+//!
 //! Most saturation is brief, as after an outage, and a turn taken then keeps every analyst in the backlog waiting
 //! for longer. So a query gets none while it is young.
 //!
@@ -77,7 +80,7 @@ mod tests {
 
     use super::*;
     use crate::pool::Priority;
-    use crate::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
+    use crate::scatter::{Address, Event, Scatter, Scheduler, TASK_COST, Work};
 
     /// Only its first item is ever done in the background.
     struct Starved(Priority);
@@ -140,10 +143,11 @@ mod tests {
 
     #[tokio::test]
     async fn every_starved_stage_gets_a_turn_and_does_each_item_once() {
-        let crew = Arc::new(Crew::with_reserve());
-        crew.set_saturated(true);
+        let scheduler = Arc::new(Scheduler::with_reserve());
+        scheduler.set_saturated(true);
         let items_of_a_stage = async |_| {
-            let (mut scatter, mut done) = (Scatter::new(&crew, Starved(Priority::Background)), Vec::new());
+            let (mut scatter, mut done) =
+                (Scatter::new(&scheduler, Starved(Priority::Background)), Vec::new());
             while let Some(Event::Reply { items, .. }) = scatter.next().await.unwrap() {
                 done.extend(items);
             }
