@@ -12,6 +12,10 @@ The latest runs asked this of `0e8b08cc`:
 1. On 40 machines: what is the tail made of now, and do acknowledged writes outlive power cuts of many machines at once?
 2. On 400 machines, if 128 workers on one host first bear the same feed: do loading and laying out end within minutes, is the p99 under 5 s, is the exact backlog bounded, and does a cancel stop all work within 2 s?
 
+`1d9c1f0f` [warms every holder, makes fewer spares, and lets a turn be passed](warming-the-other-holders.md). On one host no healthy worker is taken for slow, and partitions are small, so one more question needs the 40 machines:
+
+3. With the same seeds and faults, are the first minute and the p99 better, are there fewer spares, and does a cancel still stop all work?
+
 ## The answer
 
 **At full size the p99 was 3.65 s, under the target of 5 s and far from the aim of 1 s. The cancel missed its 2 s on 31 of the 400 workers.** It is one run, of 27 minutes and 377 core-hours.
