@@ -64,8 +64,34 @@ That is one run of each. The stall on 40 machines was not repeated, so it is inf
 | Beside two slow holders, a spare is made only once both have been slow for 20 s. | It took 5 s of one and 3 s of the other. So a healthy worker that was late for 3 s had each partition copied that it shared with a slow machine. |
 | A stand-in's side files come only under the consent that laying out has. | Its segments stopped at a cancel, and their side files did not. |
 
-**Neither has been measured**, since on one host no healthy worker is taken for slow. The rule for two copies is as it was. Why healthy workers are shunned at all is not mended.
+Neither could be measured before [the run on 40 machines](#on-40-machines), since on one host no healthy worker is taken for slow. The rule for two copies is as it was. Why healthy workers are shunned at all is not mended.
 A spare that is not asked loses its side files after 30 s, as any cached segment does, so it is cold when it is needed.
+
+## On 40 machines
+
+[The trial of 4 billion events](where-the-time-goes.md#the-runs) was repeated with all three changes, and the same seeds and faults. **It is one run of each, and no change was tried alone.**
+
+| | Before, `0e8b08cc` | After, `1d9c1f0f` |
+|---|---|---|
+| p50 and p99 to usable | 0.38 s, 2.14 s | **0.27 s, 1.56 s** |
+| The p99 of the first two half-minutes | 2.9 s, 3.0 s | **1.5 s, 1.8 s** |
+| That of the worst half-minute, which was the last in both | 3.4 s | 3.6 s |
+| Written and read in the first 45 s, GiB | 82, 43 | 45, 24 |
+| Written from 60 s to 442 s, GiB | 109 | 45 |
+| Spares, and stand-ins | 216, 9 | **45**, 11 |
+| The workers' core-s under the analysts | 16,600 | 14,300 |
+| Workers over 0.1 cores, 2 s after a cancel | None | **One, at 0.12** |
+
+The worker that missed the cancel was a slow one that had been started again, so 0.12 was all that it could use. For at least 6 s it went on making codes by row in the background (`ByRow::grant`, `Codes::gather`). No other node used over 0.04.
+
+Not all of the gain need be the changes':
+
+- The machines were others. Loading, which these changes do not touch, took 145 s against 172, and the hosts took 4.8% of the analysts' time against 5.9%.
+- Two other machines had the most data, and were slowed. The last cut of power therefore hit a slow machine, and before it had hit a healthy one.
+- The analysts came 143 s after the last query of the preparation, and before after 19 s. The workers were idle from 10 s on, and used 167 core-s in that gap against 168.
+- The corrector's own first query delayed its corrections by 17 s, and before by 49.
+
+No run to exact stalled in either run, so they say nothing of the turns. The first minute still writes as much as the six after it.
 
 ## Exact answers beside corrections
 

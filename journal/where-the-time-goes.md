@@ -57,7 +57,7 @@ Above 256 machines, this network delays a packet to a peer that has been sent no
 
 ### A tenth of the size
 
-Four billion events on 40 machines had **a p99 of 2.14 s**, which misses their 2 s. Loading and laying out were busy, and had almost no tail.
+On `0e8b08cc`, four billion events on 40 machines had **a p99 of 2.14 s**, which misses their 2 s. [The next build](#again-with-every-holder-warmed) met them. Loading and laying out were busy, and had almost no tail.
 
 | 4 billion events on 40 machines | Took | Limit | Half | 90% | Last, or 99% | Computing | Sending | Disk | Stolen | Waiting | For what, and why the last were last |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -88,9 +88,17 @@ The 36 slowest queries, of 2.1 to 5.4 s, fall into three parts, of 12, 13 and 11
 
 **Spares are still made for nothing.** The coordinators chose 216 of them and 9 stand-ins, some 20 to 30 a minute to the end. From 60 s to 442 s the workers wrote 109 GiB, while the feed brought a few MiB.
 
+### Again, with every holder warmed
+
+The same trial of `1d9c1f0f` had **a p99 of 1.56 s**, which meets the 2 s. Its first two half-minutes had 1.5 and 1.8 s, and it chose 45 spares. **Its cancel missed on one worker.**
+That is one run against one, on other machines: [the two side by side](warming-the-other-holders.md#on-40-machines), and what else differed.
+
+Twenty of its 33 slowest queries, of up to 4.3 s, were sent from 468 s to 471 s. One of the two slow machines had lost its power, and had just been started again. Their first rounds took up to 2.7 s, and we did not find why.
+Eleven of the other 13 are `price_against_market`, and four came in the first minute.
+
 ### Power cuts
 
-Afterwards every worker's segments were moved to the disk on which a cut drops unsynced writes. Small loads and corrections then followed each other without a pause for 100 s.
+After the run of `0e8b08cc`, every worker's segments were moved to the disk on which a cut drops unsynced writes. Small loads and corrections then followed each other without a pause for 100 s.
 Ten workers at once lost their power, four times, until all had. Then all three coordinators did, with the whole catalog. Each was started again 2 s later.
 
 All 134 loads were counted once, and after 171 corrections no row differed from the model. The longest load took 8 s. One correction took 61 s: it was sent as the coordinators lost their power, and the trial's client waits 60 s on a silent connection before it sends again.
@@ -170,7 +178,7 @@ These are from the runs of the first table.
 | To come within twice the limit | The measurement |
 |---|---|
 | A turn must have a time limit. | One took 40 s, in the third run. |
-| A partition's second holder must be warm before it is needed, and healthy workers must get no spares. | A p99 of 3 s in the first minute and about 1.5 s later; 216 spares |
+| A partition's second holder must be warm before it is needed, and healthy workers must get no spares. | A p99 of 3 s in the first minute and about 1.5 s later, and 216 spares. With the warming it was 1.8 s and about 1.2, and 45. |
 | The two joins on other keys must read and move less. | They are a tenth of the queries, and 94% of the slowest 1% at full size. |
 | A run to exact must cost what a plain scan does. They are half of the workers' work. | The headline takes 29 core-s, or 12 ns a row, against 2.6 |
 | A usable answer needs two rounds and a plan, and each of them costs more than the limit. | 0.36 s, of which planning is a tenth |
@@ -179,28 +187,28 @@ These are from the runs of the first table.
 | A load must cost less CPU. | 5,500 core-s, or 69 s of all cores, against 48 s |
 | These machines lose a fifth of their time or more to the tunnel, the host and the kernel. No change to the engine wins that back. | A saturated cluster's workers got 44 cores of 80. |
 
-**Not run at full size:** power cuts that drop a worker's unsynced writes, a calm run, rows as wide as production's, and more analysts than 200. No change after `0e8b08cc` has run on separate machines.
+**Not run at full size:** power cuts that drop a worker's unsynced writes, a calm run, rows as wide as production's, and more analysts than 200. No change after `0e8b08cc` has run on 400 machines.
 
 ## The runs
 
 All have the faults, two slow machines, a small load and a correction every 5 s, and the same seeds. The judge holds every interval against the cluster's exact answers, and five of those against the generator's.
 
-| 4 billion events on 40 machines | `e13b7271` | `b78bbde8` | `2fd20bee` | `0e8b08cc` |
-|---|---|---|---|---|
-| Minutes, and core-hours | 30, 47 | 23, 35 | 22, 34 | 22, 37 |
-| Loading, and laying out | 254 s, 106 s | 229 s, 97 s | 155 s, 70 s | 172 s, 79 s |
-| Queries | 2,569 | 3,258 | 3,186 | 3,252 |
-| **p50 and p99 to usable** | 2.7 s, **44 s** | 0.26 s, **3.8 s** | 0.36 s, **33 s** | 0.38 s, **2.14 s** |
-| The p99 of the first two half-minutes | 3.8 s, 5.1 s | 7.9 s, 3.6 s | 4.1 s, 2.7 s | 2.9 s, 3.0 s |
-| That of the later ones | 5.5 s to over 60 | 0.8 to 1.3 s | 1.1 to 1.9 s, until the stall | 1.4 to 2.2 s, and once 3.4 |
-| The exact backlog, at most | 71 | 25 | 22 | 13 |
-| Exact answers: right, wrong, given up | Not judged; 124 given up | 365, 0, 0 | 353, 0, 4 | 365, 0, 0 |
-| The least coverage of any query | Not judged | 95.2% | 96.0% | 96.1% |
-| Rows lost or wrong, after the feed and after power cuts of its holders | None; no such cuts | None | None | None |
-| Workers over 0.1 cores, 2 s after a cancel | 8 | 2 | 5 | 0 |
+| 4 billion events on 40 machines | `e13b7271` | `b78bbde8` | `2fd20bee` | `0e8b08cc` | `1d9c1f0f` |
+|---|---|---|---|---|---|
+| Minutes, and core-hours | 30, 47 | 23, 35 | 22, 34 | 22, 37 | 20, 33 |
+| Loading, and laying out | 254 s, 106 s | 229 s, 97 s | 155 s, 70 s | 172 s, 79 s | 145 s, 72 s |
+| Queries | 2,569 | 3,258 | 3,186 | 3,252 | 3,269 |
+| **p50 and p99 to usable** | 2.7 s, **44 s** | 0.26 s, **3.8 s** | 0.36 s, **33 s** | 0.38 s, **2.14 s** | 0.27 s, **1.56 s** |
+| The p99 of the first two half-minutes | 3.8 s, 5.1 s | 7.9 s, 3.6 s | 4.1 s, 2.7 s | 2.9 s, 3.0 s | 1.5 s, 1.8 s |
+| That of the later ones | 5.5 s to over 60 | 0.8 to 1.3 s | 1.1 to 1.9 s, until the stall | 1.4 to 2.2 s, and once 3.4 | 1.0 to 1.7 s, and once 3.6 |
+| The exact backlog, at most | 71 | 25 | 22 | 13 | 8 |
+| Exact answers: right, wrong, given up | Not judged; 124 given up | 365, 0, 0 | 353, 0, 4 | 365, 0, 0 | 367, 0, 0 |
+| The least coverage of any query | Not judged | 95.2% | 96.0% | 96.1% | 95.7% |
+| Rows lost or wrong, after the feed and after power cuts of its holders | None; no such cuts | None | None | None | None; no such cuts |
+| Workers over 0.1 cores, 2 s after a cancel | 8 | 2 | 5 | 0 | 1 |
 
-A power cut drops unsynced writes only on a small disk. So those under the analysts were in effect kills, but for the coordinator's. Afterwards the holders of the small writes were moved to that disk, and cut three or four at once during a fast feed, or [ten in the last run](#power-cuts).
-One more run, of nearly that last build, had a p99 of 3.5 s and no loss. Its record was lost, so it has no column.
+A power cut drops unsynced writes only on a small disk. So those under the analysts were in effect kills, but for the coordinator's. Afterwards the holders of the small writes were moved to that disk, and cut three or four at once during a fast feed, or [ten for `0e8b08cc`](#power-cuts).
+One more run, of nearly `0e8b08cc`, had a p99 of 3.5 s and no loss. Its record was lost, so it has no column.
 
 Forty billion events first ran on `e13b7271`, for 28 minutes and 385 core-hours. The budget ended it with 4% of the join laid out, of the 54% that is needed. Six minutes went on starting the machines and copying to them.
 We lost four and a half more by pausing our own timer, which hung up the load. Two copies of our script each sent the seven first askings, so there were 14.

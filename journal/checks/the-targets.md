@@ -1,7 +1,7 @@
 # The targets, met and missed
 
 Every target of the work since `6cc3c335`, with its latest figure. A model that wrote none of the engine compiled it from the records, and ran only what [the last check](the-last-check.md) lists.
-*Not measured* means that no run has a figure for it. *This build* is `0e8b08cc`, which some small mends followed. Every other figure is of an earlier one.
+*Not measured* means that no run has a figure for it. *This build* is `0e8b08cc`, which some small mends followed. Every other figure is of an earlier one, unless it names `1d9c1f0f`.
 `cost`, `mix`, `explore`, `analysts`, `coverage` and `growth.py` are acceptance checks that are kept outside this repository.
 
 ## No known loss or wrong answer
@@ -45,9 +45,9 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | 128 workers with a feed | Met on free cores | On this build, [`many_workers` collapsed on a starved host, and then passed on 16 cores of its own](../where-the-time-goes.md). |
 | They are calm within 30 s of a restart without side files | Met | [26 and 27 s](../a-cold-cluster.md#what-it-measured), on a lightly optimised build |
 | The tail with two copies | Not measured | It was [16.9 s](results-up-to-2fd20bee.md), before partitions with one fast holder were copied. |
-| 4 billion events on 40 machines: a p99 under 2 s | **Missed** | [2.14 s](../../docs/performance.md#the-main-job) on this build, after 44, 3.8 and 33 s. The brief's 5 s is met. |
-| There, no row is lost when the power is cut | Met | None in that run, with ten machines cut at once |
-| There, all work stops within 2 s of a cancel | Met | No node of 43 used over 0.05 cores. |
+| 4 billion events on 40 machines: a p99 under 2 s | Met | [1.56 s](../../docs/performance.md#the-main-job) in one run of `1d9c1f0f`, after 44, 3.8, 33 and 2.14 s. |
+| There, no row is lost when the power is cut | Met | None on `0e8b08cc`, with ten machines cut at once |
+| There, all work stops within 2 s of a cancel | **Missed** | One slow worker of 40 used 0.12 cores. On `0e8b08cc` no node used over 0.05. |
 | 40 billion events on 400 machines: a p99 under 5 s, and a bounded backlog | Met | [3.65 s over 3,218 queries, and a backlog of at most 15](../../docs/performance.md#the-main-job), in one run. The aim of 1 s is missed. |
 | There, all work stops within 2 s of a cancel | **Missed** | 31 of 400 workers still used 0.10 to 0.45 cores. |
 | 1,000 workers over 200 GB, to the same limits | **Missed** | [251 of 347 queries timed out](the-three-sizes.md), before the causes were mended. Not run again. |
