@@ -40,6 +40,15 @@ On a lightly optimised build with the mend of long `CASE`s they took 3.9 and 7.1
 - The whole coverage table.
 - **Anything on the changes that followed `0e8b08cc`:** the warm-up of holders, spares, turns, outdated side files, long `CASE`s and backups to a bucket.
 
+## The last build
+
+The check was repeated on the release build of `1d9c1f0f`, which has those changes, with the new seed 344371. Each row is a first result, and the load average is the host's.
+
+| Check | Cores | Load | Result |
+|---|---|---|---|
+| `stragglers` | 4 | Up to 250 | No violation, in 1,200 queries. The lowest of 40 entries is 95.2%, and naive merging covers 0%. |
+| `coordinators` | 3 | Up to 250 | No violation, in 15 faults and 630 exact answers. |
+
 ## What is promised, and what holds it
 
 The rules are those of [the fault suite's judge](../../tests/faults/judge). Its page has how each is seen from outside.
