@@ -38,7 +38,7 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | A small load costs by its rows | Met | [0.31 core-s on 32 workers and 0.54 on 128](../small-writes.md), from 11.3 |
 | `growth.py` passes: no small write grows faster than the workers to the power 1.25 | **Missed** | [1.55 in bytes for a tariff, and 1.43 in CPU for two quotes](../small-writes.md) |
 | Laying out grows no faster than the power 1.3 | Met | [0.99, once](the-first-growth-on-one-engine.md#targets) |
-| A broadcast is priced by its readers | Met | [Joining by cell](../joining-by-cell.md). Not tried again on 1,000 workers. |
+| A broadcast is priced by its readers | Met | [Joining by cell](../joining-by-cell.md). On 1,000 workers of `1d9c1f0f`, `price_against_market` [was exact in 5 to 13 s](a-thousand-workers-with-writes.md). |
 | `overload` passes unchanged | **Missed** | [60% of its capacity in one window](the-last-check.md#runs), on this build |
 | `overload_fixed` passes unchanged | **Missed** | [55% in one window, and a p99 of 3.71 s for 1.24](the-last-check.md#runs), on this build |
 | `rush` passes unchanged | **Missed** | [A p99 of 9.1 s on six cores](the-last-check.md#runs), on this build |
@@ -50,7 +50,8 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | There, all work stops within 2 s of a cancel | **Missed** | One slow worker of 40 used 0.12 cores. On `0e8b08cc` no node used over 0.05. |
 | 40 billion events on 400 machines: a p99 under 5 s, and a bounded backlog | Met | [3.65 s over 3,218 queries, and a backlog of at most 15](../../docs/performance.md#the-main-job), in one run. The aim of 1 s is missed. |
 | There, all work stops within 2 s of a cancel | **Missed** | 31 of 400 workers still used 0.10 to 0.45 cores. |
-| 1,000 workers over 200 GB, to the same limits | **Missed** | [251 of 347 queries timed out](the-three-sizes.md), before the causes were mended. Not run again. |
+| 1,000 workers over 200 GB: a p99 under 5 s, and a bounded backlog | Met | [3.05 s over 3,217 queries, and a backlog of at most 6](a-thousand-workers-with-writes.md), in one run of `1d9c1f0f` |
+| There, all work stops within 2 s of a cancel | **Missed** | Two workers used up to 0.13 cores, and the coordinators up to 0.29. |
 
 ## What an answer costs
 

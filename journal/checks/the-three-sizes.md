@@ -10,6 +10,8 @@ Three runs on separate machines were planned, each to be made once the one befor
 | Thousand 4 | `58ac2431` | 9 billion | 1,000, 400 | 3 | 347 in 180 s | 251 | infinite | infinite | infinite | **missed**; stopped, and not judged | passed on workers; **failed** on 2 coordinators |
 | Thousand 5, **without writes** | `58ac2431` | 9 billion | 1,000, 400 | 3 | 3,267 | 1 | 0.25 | **1.47** | 0.72 | yes, but **its exact backlog grew** | passed on workers; **failed** on 1 coordinator |
 
+A later build [bore the writes on 1,000 workers](a-thousand-workers-with-writes.md).
+
 **Forty billion events were not run,** since 1,000 workers missed with writes. The runs cost 625 core-hours, nine tenths of it on 1,000 workers.
 
 Each had 200 analysts, set to ask for 490 s with five sets of literals. All but the last had a small load and a correction every 5 s. The 5% of machines with the most data ran one tick in ten.
