@@ -48,6 +48,20 @@ The check was repeated on the release build of `1d9c1f0f`, which has those chang
 |---|---|---|---|
 | `stragglers` | 4 | Up to 250 | No violation, in 1,200 queries. The lowest of 40 entries is 95.2%, and naive merging covers 0%. |
 | `coordinators` | 3 | Up to 250 | No violation, in 15 faults and 630 exact answers. |
+| `every_copy_slow` | 4 | 180 to 220 | No violation, in 1,200 queries. The lowest is 95.5%. |
+| `workers` | 3 | Up to 250 | No violation, in 19 faults and 818 exact answers. |
+| `sick_side_files` | 3 | Up to 250 | No violation, in 63 changes to partners and 392 exact answers of their joins. |
+| `zones` | 3 | Up to 250 | No violation, in 582 corrections and 670 exact answers. |
+| `embedded` | 8 | Up to 250 | **Fails.** Eleven streams were seen to end 2.0 to 4.5 s after their cancels. Every other rule held, in 9 faults, 515 exact answers and 5 restores. |
+
+**`embedded`.** All eleven cancels came within 7 s of the return of the only coordinator, when every client resumes at once. The clients shared its cores.
+By the coordinator's clock, eight of the queries ended within 2 s of the last line that their client had before it cancelled, so their later lines were late in being received or recorded.
+For the other three that bound is 2.1 to 2.6 s, which clears nobody.
+
+**The changes were also read**, and nothing was found that could lose a row or change an answer. The bucket's code was compared with what the stores document.
+Google's takes one write a second to an object, and a backup begins with four to its lock. Such a refusal is tried again, as is S3's 409 for a conditional replacement.
+The two weak points that were found, a pruned list that comes back and a list that must go in one request, [were known](../backups-keep-their-versions.md#a-backup-that-is-paused).
+No real store was tried.
 
 ## What is promised, and what holds it
 
