@@ -2,6 +2,7 @@
 
 A model that wrote none of the engine made this check. [The one before](the-check-at-b78bbde8.md) ended before the work that it describes was merged, and that work changes the sampler.
 **No run lost a row, gave a wrong answer or had an interval that fell short. `rush` and both scenarios of overload miss their limits.**
+On [the last build](#the-last-build), `embedded` misses a limit too, and the outside checker finds two of its 28 rules broken.
 
 ## Runs
 
@@ -46,6 +47,7 @@ The check was repeated on the release build of `1d9c1f0f`, which has those chang
 
 | Check | Cores | Load | Result |
 |---|---|---|---|
+| The outside checker of promises | 8 | Up to 250 | **Fails**, with seven violations of two rules. The other 26 held, in 52 faults, 435 changes, 2,143 queries and 22 cancels. |
 | `stragglers` | 4 | Up to 250 | No violation, in 1,200 queries. The lowest of 40 entries is 95.2%, and naive merging covers 0%. |
 | `coordinators` | 3 | Up to 250 | No violation, in 15 faults and 630 exact answers. |
 | `every_copy_slow` | 4 | 180 to 220 | No violation, in 1,200 queries. The lowest is 95.5%. |
@@ -53,6 +55,13 @@ The check was repeated on the release build of `1d9c1f0f`, which has those chang
 | `sick_side_files` | 3 | Up to 250 | No violation, in 63 changes to partners and 392 exact answers of their joins. |
 | `zones` | 3 | Up to 250 | No violation, in 582 corrections and 670 exact answers. |
 | `embedded` | 8 | Up to 250 | **Fails.** Eleven streams were seen to end 2.0 to 4.5 s after their cancels. Every other rule held, in 9 faults, 515 exact answers and 5 restores. |
+
+**A `MAX` does not hold a stop up.** Five queries that have a `MAX` beside a median stopped at their target while it had no upper bound, which breaks `stops_only_when_usable`.
+Its lower bound was certain, and a notice named the column. The engine [does so on purpose](../stopping-at-a-sign-or-a-width.md#min-max-and-arg_max), and the page on intervals says so.
+But the brief and the page of promises say *every* aggregate, and `6cc3c335` had no such exception. So this promise is weaker, which the first comparison missed.
+
+**A coordinator is slow to return after a cut.** What one sent was dropped for 8 s, and it refused queries for 4.8 s more. An export and a PostgreSQL query, which cannot move, were asked
+just after the 3 s that `reaches_exact` allows. The time fits TCP's doubling pauses before it sends again, but that cause was not shown.
 
 **`embedded`.** All eleven cancels came within 7 s of the return of the only coordinator, when every client resumes at once. The clients shared its cores.
 By the coordinator's clock, eight of the queries ended within 2 s of the last line that their client had before it cancelled, so their later lines were late in being received or recorded.
@@ -97,6 +106,7 @@ The page was compared with that of `6cc3c335`. **The brief's five say all that t
 | The clients of a coordinator that is cut off are served elsewhere in 3 s | No exception | About 5 s if it still reaches most workers, and not at all while many nodes are late. The rule judges only a cut from all of them. |
 | A projection's disk is given back | No other file may be left, but the catalog's | Nor the log of queries, which was there before too |
 | Deleted rows leave the disks | After the history | Within eight days, or at once by a flag. The changelog has it as a step of the upgrade. |
+| A query stops only when every aggregate is usable | No exception | A `MIN` or a `MAX` beside other estimates counts only if `columns` names it. [A run showed that](#the-last-build), and not the page. |
 | `COUNT(DISTINCT)` is estimated | Up to 1.2 million pairs | Beyond 30,000, loosely or not at all. It is in the changelog too. |
 
 One new exception is to a new promise: the catalog's mirrors may be in one zone while the others lag. Everything else on the page is the same or wider.
