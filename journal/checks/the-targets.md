@@ -26,7 +26,7 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | It is on the main branch | Met | After the whole of `make test` |
 | `make demo` ends exact | Met | [On the merge](the-promises-on-one-engine.md#runs-on-the-merge) |
 | All the outside defects pass but CA42 | **Missed** | [641 of 646](the-last-check.md#runs) on this build. The other four look for words of plans or of the manual. |
-| The outside checker of promises is clean on a new seed | Met | [No violation of 28 rules](the-last-check.md#runs) on this build |
+| The outside checker of promises is clean on a new seed | **Missed** | [No violation of 28 rules](the-last-check.md#runs) on this build, but [seven of two rules](the-last-check.md#the-last-build) on `1d9c1f0f` with another seed. None is a loss or a wrong answer. |
 | `coverage --faults` passes in both layouts | Met | [95.8% at the least](the-last-check.md#runs) on this build |
 | `mix` at 100 million events: 27 times less CPU than DuckDB to usable | **Missed** | [26.2, 23.8 and 26.9 on 16 cores, and 23.0, 27.2 and 29.4 on 32](the-last-timings.md), on this build |
 | The same: 10 to exact | Met in five runs of six | 10.9, 11.2 and 11.5, and 9.9, 10.2 and 13.0 |
