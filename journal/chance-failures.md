@@ -33,5 +33,5 @@ A model checker that wrote none of those changes [judged whether those to fault 
 
 ## What is left
 
-The next whole run passed, on a host that was half as slow again. The rate that remains was not measured: that needs tens of whole runs. The fault scenario `brief` judges one interval at three standard errors once it has 100 runs, which a sound engine fails in up to 1 run of 100.
+The next whole run passed, on a host that was half as slow again. The one after failed in `test_a_snapshot_that_is_no_longer_kept_is_an_error`. A snapshot is kept while it is read, and the test read it five times a second, which is the likely cause. It now reads every 4 s, with the same assertion and limit, and passed 12 runs of 12. The rate that remains was not measured: that needs tens of whole runs. The fault scenario `brief` judges one interval at three standard errors once it has 100 runs, which a sound engine fails in up to 1 run of 100.
 Its limit was left as it is. Once, on a starved host, a worker of `dealt::by_value::small_steps` ended with no line in its log, and no cause was found.

@@ -108,4 +108,5 @@ def test_a_snapshot_that_is_no_longer_kept_is_an_error(up):
     with connect(cluster) as db:
         db.execute(f"{REPEATABLE}; SELECT n FROM t")
         with pytest.raises(errors.SerializationFailure, match="no longer kept"):
-            eventually(lambda: cluster.sql("UPDATE t SET n = n + 1") and total(db, "t") != 1)
+            # A snapshot is kept while it is being read, so the reads leave the cluster time to forget it.
+            eventually(lambda: cluster.sql("UPDATE t SET n = n + 1") and total(db, "t") != 1, every=4)
