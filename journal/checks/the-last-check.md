@@ -155,7 +155,7 @@ Other models changed these, and they were read here.
 | `compaction_stops_at_the_reserve_*`, `a_copy_that_rotted_*` | Two steps change places. | As strict |
 | `a_coordinator_that_is_paused_in_mid_load_*` | The second coordinator joins only after the pause. | The same assertions. It now has only a sleeper that left no note of its files, since the sweep rightly spares those that did. |
 | `test_an_export_is_done_in_the_history_*` | A doomed export may break off before its head. | As strict |
-| `test_a_snapshot_that_is_no_longer_kept_is_an_error` | It reads every 4 s, and not five times a second. | As strict for its subject: the same error within the same 60 s, and any other sum fails it. **It no longer tries a snapshot that is read without pause.** Its failure showed that such a one can outlive the history, where the manual says that the transaction fails. |
+| `test_a_snapshot_that_is_no_longer_kept_is_an_error` | It reads every 4 s, and not five times a second. | As strict for its subject: the same error within the same 60 s, and any other sum fails it. **It no longer tries a snapshot that is read without pause.** Its failure showed that such a one can outlive the history, where the manual says that the transaction fails. A read that upkeep notices is remembered for 5 s, so the test can still fail if all its 15 reads are noticed. A pause of 7 s would rule that out. |
 | SC05 | After the disk is mended, an `INSERT` may still be refused for it. | **Looser in time**, which no document promises. Stricter in content: the rows are now counted. |
 
 ## What could fail by chance in `make test`
