@@ -1,7 +1,7 @@
 # The targets, met and missed
 
 Every target of the work since `6cc3c335`, with its latest figure. A model that wrote none of the engine compiled it from the records, and ran only what [the last check](the-last-check.md) lists.
-*Not measured* means that no run has a figure for it. *This build* is `0e8b08cc`, which some small mends followed. Every other figure is of an earlier one.
+*Not measured* means that no run has a figure for it. *This build* is `0e8b08cc`, which some small mends followed. Every other figure is of an earlier one, unless it names `1d9c1f0f`.
 `cost`, `mix`, `explore`, `analysts`, `coverage` and `growth.py` are acceptance checks that are kept outside this repository.
 
 ## No known loss or wrong answer
@@ -23,10 +23,10 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 |---|---|---|
 | A quick profile, `make check` and `make quick` | Met | The Makefile |
 | What earlier releases stored opens whole | Met | `test_upgrade.py`, formats 13 to 17 |
-| It has landed | Not yet, when this was written | |
+| It is on the main branch | Met | After the whole of `make test` |
 | `make demo` ends exact | Met | [On the merge](the-promises-on-one-engine.md#runs-on-the-merge) |
 | All the outside defects pass but CA42 | **Missed** | [641 of 646](the-last-check.md#runs) on this build. The other four look for words of plans or of the manual. |
-| The outside checker of promises is clean on a new seed | Met | [No violation of 28 rules](the-last-check.md#runs) on this build |
+| The outside checker of promises is clean on a new seed | **Missed** | [No violation of 28 rules](the-last-check.md#runs) on this build, but [seven of two rules](the-last-check.md#the-last-build) on `1d9c1f0f` with another seed. None is a loss or a wrong answer. |
 | `coverage --faults` passes in both layouts | Met | [95.8% at the least](the-last-check.md#runs) on this build |
 | `mix` at 100 million events: 27 times less CPU than DuckDB to usable | **Missed** | [26.2, 23.8 and 26.9 on 16 cores, and 23.0, 27.2 and 29.4 on 32](the-last-timings.md), on this build |
 | The same: 10 to exact | Met in five runs of six | 10.9, 11.2 and 11.5, and 9.9, 10.2 and 13.0 |
@@ -38,19 +38,20 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | A small load costs by its rows | Met | [0.31 core-s on 32 workers and 0.54 on 128](../small-writes.md), from 11.3 |
 | `growth.py` passes: no small write grows faster than the workers to the power 1.25 | **Missed** | [1.55 in bytes for a tariff, and 1.43 in CPU for two quotes](../small-writes.md) |
 | Laying out grows no faster than the power 1.3 | Met | [0.99, once](the-first-growth-on-one-engine.md#targets) |
-| A broadcast is priced by its readers | Met | [Joining by cell](../joining-by-cell.md). Not tried again on 1,000 workers. |
+| A broadcast is priced by its readers | Met | [Joining by cell](../joining-by-cell.md). On 1,000 workers of `1d9c1f0f`, `price_against_market` [was exact in 5 to 13 s](a-thousand-workers-with-writes.md). |
 | `overload` passes unchanged | **Missed** | [60% of its capacity in one window](the-last-check.md#runs), on this build |
 | `overload_fixed` passes unchanged | **Missed** | [55% in one window, and a p99 of 3.71 s for 1.24](the-last-check.md#runs), on this build |
 | `rush` passes unchanged | **Missed** | [A p99 of 9.1 s on six cores](the-last-check.md#runs), on this build |
 | 128 workers with a feed | Met on free cores | On this build, [`many_workers` collapsed on a starved host, and then passed on 16 cores of its own](../where-the-time-goes.md). |
 | They are calm within 30 s of a restart without side files | Met | [26 and 27 s](../a-cold-cluster.md#what-it-measured), on a lightly optimised build |
 | The tail with two copies | Not measured | It was [16.9 s](results-up-to-2fd20bee.md), before partitions with one fast holder were copied. |
-| 4 billion events on 40 machines: a p99 under 2 s | **Missed** | [2.14 s](../../docs/performance.md#the-main-job) on this build, after 44, 3.8 and 33 s. The brief's 5 s is met. |
-| There, no row is lost when the power is cut | Met | None in that run, with ten machines cut at once |
-| There, all work stops within 2 s of a cancel | Met | No node of 43 used over 0.05 cores. |
+| 4 billion events on 40 machines: a p99 under 2 s | Met | [1.56 s](../../docs/performance.md#the-main-job) in one run of `1d9c1f0f`, after 44, 3.8, 33 and 2.14 s. |
+| There, no row is lost when the power is cut | Met | None on `0e8b08cc`, with ten machines cut at once |
+| There, all work stops within 2 s of a cancel | **Missed** | One slow worker of 40 used 0.12 cores. On `0e8b08cc` no node used over 0.05. |
 | 40 billion events on 400 machines: a p99 under 5 s, and a bounded backlog | Met | [3.65 s over 3,218 queries, and a backlog of at most 15](../../docs/performance.md#the-main-job), in one run. The aim of 1 s is missed. |
 | There, all work stops within 2 s of a cancel | **Missed** | 31 of 400 workers still used 0.10 to 0.45 cores. |
-| 1,000 workers over 200 GB, to the same limits | **Missed** | [251 of 347 queries timed out](the-three-sizes.md), before the causes were mended. Not run again. |
+| 1,000 workers over 200 GB: a p99 under 5 s, and a bounded backlog | Met | [3.05 s over 3,217 queries, and a backlog of at most 6](a-thousand-workers-with-writes.md), in one run of `1d9c1f0f` |
+| There, all work stops within 2 s of a cancel | **Missed** | Two workers used up to 0.13 cores, and the coordinators up to 0.29. |
 
 ## What an answer costs
 
@@ -127,6 +128,6 @@ Every target of the work since `6cc3c335`, with its latest figure. A model that 
 | TPC-H, likewise | **Missed** | 0.98, 1.00 and 1.02 of DuckDB's CPU on this build, for 0.78, 0.75 and 0.77: 30% dearer |
 | Exact-only queries, likewise | Not measured | |
 | It is timed against `6cc3c335` | Met | [The mix costs about half](the-last-timings.md) on this build. |
-| And against `10e664c` | Not measured, when this was written | [The last timings](the-last-timings.md) have it if it was. |
+| And against `10e664c` | Met | [The mix costs 0.4 times as much to usable, and a third to exact](the-last-timings.md#against-the-first-version), with a fixed layout. One query costs twice as much to usable. |
 | It is measured beside DuckDB and ClickHouse, on the tables and already joined | Met | [6.5 to 8.0 times less CPU than the best to usable, and 2.2 to 3.2 to exact](the-last-timings.md), on this build |
 | The README is followed in a fresh clone, and the wheel installed from outside | Not measured | |
