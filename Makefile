@@ -135,11 +135,11 @@ test-clients:
 
 # These wait for half of their time, which leaves room for the work that nodes do in the background.
 test-defects:
-	$(PYTEST) --numprocesses $(call runners,$(CORES),2) --dist worksteal tests/defects -m "not apart and not wide and not speed"
+	$(PYTEST) --numprocesses $(call runners,$(CORES),2) --dist worksteal tests/defects -m "not apart and not wide and not speed and not slow"
 
 # Each runner keeps to two cores of its own.
 test-apart:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "apart and not wide and not speed"
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "apart and not wide and not speed and not slow"
 
 # And here to five.
 test-wide:

@@ -17,7 +17,8 @@ from pathlib import Path
 
 import duckdb
 
-BINARY = str(Path(os.environ.get("BALLPARK_BINARY", Path(__file__).parents[2] / "target/release/ballpark")).resolve())
+ROOT = Path(__file__).parents[2]
+BINARY = str(Path(os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")).resolve())
 
 
 class Refused(Exception):
