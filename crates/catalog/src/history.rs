@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 18;
+const FORMAT: u32 = 19;
 /// Later formats have only added kinds of entry, fields at the end of a checkpoint and its compression, so this one is still read.
 const OLDEST_FORMAT: u32 = 13;
 
