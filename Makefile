@@ -15,19 +15,16 @@ runners = $(shell n=$$(($(1))) m=$$(($(GIBIBYTES) / $(2))); n=$$((n < m ? n : m)
 TEST_THREADS ?= $(shell echo $$(($(CORES) < 6 ? 2 : $(CORES) * 2 / 5)))
 # Without a folder of its own, a run of pytest that ends deletes the files of any that runs beside it.
 PYTEST = scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && $(PYTHON) -m pytest --quiet --durations 5 --basetemp "$$scratch"
-# A large machine runs independent steps side by side, each on cores of its own.
+# A large machine builds, lints and installs side by side.
 AT_ONCE := --no-print-directory $(if $(IS_LARGE),--jobs --output-sync)
-on_cores = $(if $(IS_LARGE),taskset -c $(shell $(PYTHON) -c 'import os; print(*sorted(os.sched_getaffinity(0))[$(1)], sep=",")'))
-timed-test-side-files: CONFINED = $(call on_cores,$(CORES) // 3:2 * $(CORES) // 3)
-timed-test-dealt: CONFINED = $(call on_cores,2 * $(CORES) // 3:)
-timed-test-clients timed-test-judge timed-test-projections: CONFINED = $(call on_cores,:$(CORES) // 3)
-timed-test-long: CONFINED = $(call on_cores,$(CORES) // 3:)
-timed-test-defects: CONFINED = $(call on_cores,:$(CORES) // 2)
-timed-test-short: CONFINED = $(call on_cores,$(CORES) // 2:)
 # The build is the critical path, and leaves most cores idle in its second half.
 timed-lint-rust: CONFINED = nice -n 19
+# The steps that test, in the order in which they start, each with its cores out of 32. The first two have the whole
+# machine, since a node's threads follow its cores, and they judge what all those threads use.
+STEPS := faults:32 serial:32 defects:18 short:14 long:14 clients:10 judge:4 wide:10 side-files:7 dealt:7 projections:7
 TIMES := target/test-times
 LOGS := target/test-logs
+WAITS := target/test-waits
 FAULT_REPORTS := target/faults/*/report.txt
 CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast --
 # These take minutes each. Left to their place in the alphabet, they would start late and end alone.
@@ -47,7 +44,7 @@ FUZZ_SECONDS ?= 3600
 QUICK_FLAGS := --profile quick --workspace --locked
 
 .PHONY: build check quick wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
-.PHONY: python-tools test-steps $(addprefix test-,$(LAYOUTS)) test-serial test-wide test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
+.PHONY: python-tools test-steps $(addprefix test-,$(LAYOUTS)) test-serial test-wide test-slow test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
 .PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-corrections bench-fairness bench-feed bench-import bench-joins bench-laying-out bench-load bench-lookup
 .PHONY: bench-usable bench-warming
 .PHONY: bench-bursts bench-by-value bench-everyday bench-limits bench-masks bench-pricing bench-questions bench-rounds bench-rows bench-scan bench-segments bench-trickle bench-workers fuzz
@@ -94,22 +91,18 @@ lint-python: python-tools
 
 test:
 	@scripts/install-tools build lint
-	@echo "Building, and then testing. Steps that run side by side show their output when they end."
-	@rm -rf $(TIMES) $(LOGS) $(FAULT_REPORTS) && mkdir -p $(LOGS)
+	@echo "Building, and then testing. Each step's output is in $(LOGS)."
+	@rm -rf $(TIMES) $(LOGS) $(FAULT_REPORTS) && mkdir -p $(LOGS) && : > $(WAITS)
 	@$(MAKE) --no-print-directory test-steps; status=$$?; \
 	awk '/FAILED/ { print "$(LOGS)/" $$1 }' $(TIMES) | xargs --no-run-if-empty tail --verbose --lines 150 | cut -c -400; \
 	grep --no-messages --after-context 1 BROKEN $(FAULT_REPORTS) | cut -c -400; \
-	echo; cat $(TIMES); exit $$status
+	echo; python3 tests/waits.py $(WAITS); echo; cat $(TIMES); exit $$status
 
-# The steps of the last line judge time limits, so each has the machine to itself. A step that fails stops no later test.
+# A step that fails stops no later test.
+test-steps: export BALLPARK_WAITS = $(CURDIR)/$(WAITS)
 test-steps:
 	@$(MAKE) $(AT_ONCE) timed-tools timed-lint-rust timed-build-tests
-	@status=0; \
-	$(MAKE) --no-print-directory timed-lint-python || status=1; \
-	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,short defects) || status=1; \
-	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,long clients judge) || status=1; \
-	$(MAKE) $(AT_ONCE) --keep-going $(addprefix timed-test-,$(LAYOUTS)) || status=1; \
-	$(MAKE) --no-print-directory --keep-going $(addprefix timed-test-,faults apart wide serial) && exit $$status
+	@scripts/run-steps $(TIMES) $(LOGS) $(STEPS:%=test-%) lint-python:4
 
 timed-%: SHELL := bash
 timed-%:
@@ -133,24 +126,20 @@ test-short:
 test-clients:
 	$(PYTEST) --numprocesses $(call runners,$(CORES) / 3,8) --dist loadfile tests/clients
 
-# These wait for half of their time, which leaves room for the work that nodes do in the background.
-test-defects:
-	$(PYTEST) --numprocesses $(call runners,$(CORES),2) --dist worksteal tests/defects -m "not apart and not wide and not speed and not slow"
-
 # Each runner keeps to two cores of its own.
-test-apart:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "apart and not wide and not speed and not slow"
+test-defects:
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "not wide and not speed and not slow"
 
 # And here to five.
 test-wide:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 5,7) --dist worksteal tests/defects -m wide
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 5,7) --dist worksteal tests/defects -m "wide and not slow"
 
 test-faults:
 	$(PYTHON) tests/faults/run.py --short
 
 # It plants lies in the records that are kept in tests/faults/excerpts.
 test-judge:
-	$(PYTEST) --numprocesses $(call runners,2 + $(CORES) / 10,2) tests/faults
+	$(PYTEST) --numprocesses $(call runners,$(CORES),2) tests/faults
 
 # Clients that are too large or slow for `make test`.
 test-superset test-monitoring: test-%: build tools
@@ -165,7 +154,12 @@ bare-wheel: wheel
 
 # For other runs: make faults FAULTS="--seed 7 --hold 30 workers"
 faults: build tools
-	.tools/venv/bin/python tests/faults/run.py $(FAULTS)
+	@status=0; $(PYTHON) tests/faults/run.py $(FAULTS) || status=1; \
+	$(if $(FAULTS),,$(MAKE) --no-print-directory test-slow || status=1;) exit $$status
+
+# The tests of tests/defects that take minutes or judge a load.
+test-slow: build tools
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 4,10) --dist worksteal tests/defects -m slow
 
 coverage: tools
 	cargo test $(CARGO_FLAGS) --test cluster the_coverage_table -- --ignored --nocapture

@@ -20,6 +20,7 @@ from urllib.parse import urlsplit
 import duckdb
 import pytest
 from playwright.sync_api import expect, sync_playwright
+from waits import record
 
 ROOT = Path(__file__).parents[2]
 BINARY = os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")
@@ -56,6 +57,7 @@ def eventually(condition):
     while not (outcome := condition()):
         assert time.monotonic() < deadline, "it never came about"
         time.sleep(0.05)
+    record(deadline - 60, 60)
     return outcome
 
 

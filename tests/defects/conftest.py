@@ -26,6 +26,12 @@ def pytest_collection_modifyitems(items):
         items[head:head] = longest[runner::runners]
 
 
+def pytest_runtest_logreport(report):
+    """A failure is shown at once, since the summary may be a quarter of an hour away."""
+    if report.failed and "PYTEST_XDIST_WORKER" not in os.environ:
+        print(f"\n{report.nodeid} has failed: {report.longreprtext[-600:]}", flush=True)
+
+
 @pytest.fixture(scope="session", autouse=True)
 def own_cores():
     """Tests that run side by side each keep to their share of the cores, so that one cannot make another miss a time limit."""

@@ -10,12 +10,16 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
 from pathlib import Path
 
 import duckdb
+
+sys.path.append(str(Path(__file__).parents[1]))
+from waits import record, within
 
 ROOT = Path(__file__).parents[2]
 BINARY = str(Path(os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")).resolve())
@@ -43,7 +47,8 @@ class Cluster:
 
     def manage(self, verb, *words):
         command = [BINARY, "cluster", verb, "--dir", self.dir, *words]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=180, env={**os.environ, **self.variables})
+        with within(180):
+            done = subprocess.run(command, capture_output=True, text=True, timeout=180, env={**os.environ, **self.variables})
         assert done.returncode == 0, done.stderr
         described = json.loads((self.dir / "cluster.json").read_text())
         self.urls, self.token, self.tokens = described["urls"], described["token"], described["tokens"]
@@ -102,7 +107,9 @@ class Cluster:
         variables = {**os.environ, "BALLPARK_URL": ",".join(self.urls), "BALLPARK_TOKEN": token or self.token}
         variables.update(options.pop("env", {}))
         command = [BINARY, *map(str, words)]
+        began = time.monotonic()
         done = subprocess.run(command, env=variables, capture_output=True, text=True, timeout=timeout, **options)
+        record(began, timeout)
         assert not check or done.returncode == 0, done.stderr
         return done
 
@@ -135,6 +142,7 @@ class Cluster:
             for line in reply:
                 yield json.loads(line)
                 assert time.monotonic() < deadline, f"no end after {seconds} s: {line[:400]}"
+        record(deadline - seconds, seconds)
 
     def last(self, sql, **options):
         *_, update = self.updates(sql, **options)
@@ -174,6 +182,7 @@ def eventually(condition, seconds=60, every=0.1):
     while not (outcome := condition()):
         assert time.monotonic() < deadline, f"it did not come about in {seconds} s"
         time.sleep(every)
+    record(deadline - seconds, seconds)
     return outcome
 
 

@@ -22,6 +22,7 @@ from urllib.parse import urlsplit
 import psycopg
 import pytest
 from harness import BINARY, Refused, eventually, reserved_port
+from waits import within
 from test_durability import count, count_or_none, data_dir, destroy, ids, keep_catalog, parquet, status
 from test_liveness import cut  # noqa: F401
 
@@ -868,10 +869,9 @@ def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
         for name in cluster.nodes:
             if name.startswith("catalog"):
                 cluster.pause(name)
-        began = time.monotonic()
-        with pytest.raises(psycopg.Error):
-            db.execute("SELECT COUNT(*) FROM t")
-        assert time.monotonic() - began < 1.5
+        with within(1.5):
+            with pytest.raises(psycopg.Error):
+                db.execute("SELECT COUNT(*) FROM t")
 
 
 @pytest.mark.apart
@@ -947,10 +947,9 @@ def test_H25_members_that_answer_and_have_no_leader_do_not_keep_a_client_in_sile
     drops = f"tcp dport {{ {peers} }} drop; tcp sport {{ {peers} }} drop;"
     rules = f"table inet t {{ chain cuts {{ type filter hook input priority 0; {drops} }}; }}\n"
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-    began = time.monotonic()
-    with pytest.raises(Refused, match="catalog_unavailable"):
-        count(cluster)
-    assert time.monotonic() - began < 2
+    with within(2):
+        with pytest.raises(Refused, match="catalog_unavailable"):
+            count(cluster)
 
 
 def test_a_coordinator_that_stops_waits_for_its_upkeep(up):

@@ -20,6 +20,7 @@ import ballpark
 import psycopg
 import pyarrow.parquet as pq
 import pytest
+from waits import record
 from harness import BINARY, Refused, eventually
 
 pytestmark = pytest.mark.apart
@@ -150,7 +151,9 @@ class Query:
 
     def outcome(self, seconds):
         """Its error's code or else its state, once it has ended or after so long."""
-        self.ended.wait(seconds)
+        began = time.monotonic()
+        if self.ended.wait(seconds):
+            record(began, seconds)
         last = self.lines[-1] if self.lines else {"state": "no line"}
         return last["error"]["code"] if "error" in last else last["state"]
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from harness import Cluster, Refused, eventually
+from waits import within
 from test_full_catalog import alone
 from test_liveness import cut  # noqa: F401
 from test_sick_disks import disk_faults, faulty, folder, ids, segments, status, workers  # noqa: F401
@@ -221,12 +222,11 @@ def test_changes_end_beside_a_worker_whose_large_packets_are_lost(cut, up):  # n
     for end in "dport", "sport":
         rule = f"add rule inet t cuts tcp {end} {cluster.nodes['worker-1']['port']} meta length > 1400 drop"
         subprocess.run(["nft", rule], check=True)
-    began = time.monotonic()
-    cluster.load("t", ids(300_000, 600_000))
-    cluster.both("UPDATE t SET kind = 7 WHERE id % 3 = 0")
-    cluster.both("CREATE TABLE u AS SELECT * FROM t")
-    cluster.check("SELECT COUNT(*), SUM(kind) FROM u")
-    assert time.monotonic() - began < 60
+    with within(60):
+        cluster.load("t", ids(300_000, 600_000))
+        cluster.both("UPDATE t SET kind = 7 WHERE id % 3 = 0")
+        cluster.both("CREATE TABLE u AS SELECT * FROM t")
+        cluster.check("SELECT COUNT(*), SUM(kind) FROM u")
     subprocess.run(["nft", "flush chain inet t cuts"], check=True)
     eventually(lambda: status(cluster)["workers"][1]["up"])
 

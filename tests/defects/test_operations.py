@@ -15,6 +15,7 @@ from pathlib import Path
 import pyarrow
 import pytest
 from harness import BINARY, Cluster, Refused, eventually
+from waits import within
 from test_durability import copies_by_segment, count, destroy, held, ids, parquet, publishing, status
 from test_liveness import cut  # noqa: F401
 
@@ -271,9 +272,8 @@ def test_a_replacement_and_an_undo_are_sent_away_by_a_coordinator_that_is_cut_of
         cut(cluster, ["coordinator-0"], ["worker-0", "worker-1"])
         with pytest.raises(Refused, match="cut_off"):
             cluster.http("DELETE", "/v1/tables/t/loads/earlier", timeout=15)
-        began = time.monotonic()
-        release()
-        assert time.monotonic() - began < 15
+        with within(15):
+            release()
         cluster.urls.reverse()
         assert load.wait(60) == 0, load.stdout.read()
     assert count(cluster) == 986

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import Refused, eventually, holds
+from waits import within
 
 PARTITIONED = ["cached_lookups", "sought_lookups", "gathered_lookups", "shuffled_joins"]
 
@@ -185,10 +186,9 @@ def test_P07_a_first_line_or_a_refusal_comes_at_once_without_the_catalog(up):
     for name in cluster.nodes:
         if name.startswith("catalog"):
             cluster.pause(name)
-    began = time.monotonic()
-    with suppress(Refused):
-        next(cluster.updates("SELECT COUNT(*) FROM events"))
-    assert time.monotonic() - began < 1.5
+    with within(1.5):
+        with suppress(Refused):
+            next(cluster.updates("SELECT COUNT(*) FROM events"))
 
 
 def test_P08_repeats_cover_under_shared_reads(up):

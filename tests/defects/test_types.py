@@ -6,6 +6,7 @@ import time
 import psycopg
 import pytest
 from harness import Refused, assert_same
+from waits import within
 from test_security import cores_in_use, postgres
 from test_sql import FLAGS, check_unless_refused, rows_or_refusal, with_orders
 
@@ -147,9 +148,8 @@ def test_planning_stops_at_the_users_time_limit(up):
     reader = cluster.issue("ada")
     cluster.sql("ALTER USER ada SET statement_timeout = '1s'")
     sums = ", ".join(f"SUM(x{' + 1' * 150} + {n})" for n in range(25))
-    began = time.monotonic()
-    assert code_of(cluster, f"WITH a AS (SELECT x{' + 1' * 190} AS x FROM t) SELECT {sums} FROM a", token=reader) == "timeout"
-    assert time.monotonic() - began < 5
+    with within(5):
+        assert code_of(cluster, f"WITH a AS (SELECT x{' + 1' * 190} AS x FROM t) SELECT {sums} FROM a", token=reader) == "timeout"
     time.sleep(2)
     assert cores_in_use(cluster) < 0.3
 

@@ -13,6 +13,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -21,6 +22,9 @@ from datetime import datetime
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from urllib.request import Request, urlopen
+
+sys.path.append(str(Path(__file__).parents[1]))
+import waits
 
 LIBRARY_ROOTS = (Path(__file__).parents[2] / ".tools/debian", Path("/"))
 FIREWALL = """
@@ -45,6 +49,7 @@ def wait_for(condition: Callable[[], bool], seconds: float, every: float = 0.02)
         if time.monotonic() > deadline:
             return False
         time.sleep(every)
+    waits.record(deadline - seconds, seconds)
     return True
 
 

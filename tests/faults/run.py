@@ -7,6 +7,7 @@ ids (`uidmap`). Nothing here knows more of the engine than its commands and its 
 
 import argparse
 import os
+import queue
 import random
 import shutil
 import subprocess
@@ -183,6 +184,11 @@ def verdict(name: str, options: argparse.Namespace) -> subprocess.CompletedProce
     return done
 
 
+def keep_to_a_share(shares: queue.SimpleQueue) -> None:
+    """The scenarios that this thread starts inherit its cores, so that those side by side cannot slow each other."""
+    os.sched_setaffinity(0, shares.get())
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", help=f"any of: {', '.join(SCENARIOS)}")
@@ -205,7 +211,10 @@ def main() -> int:
         return any(report.violations for report in reports)
     verdicts = {name: verdict(name, options) for name in names if name in ALONE}
     others = [name for name in names if name not in ALONE]
-    with ThreadPoolExecutor(options.jobs) as pool:
+    cores, shares = sorted(os.sched_getaffinity(0)), queue.SimpleQueue()
+    for job in range(options.jobs):
+        shares.put(cores[job * len(cores) // options.jobs : (job + 1) * len(cores) // options.jobs] or cores)
+    with ThreadPoolExecutor(options.jobs, initializer=keep_to_a_share, initargs=(shares,)) as pool:
         verdicts |= zip(others, pool.map(partial(verdict, options=options), others))
     failed = [name for name, done in verdicts.items() if done.returncode]
     for name in failed:

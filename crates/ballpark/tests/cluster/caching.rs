@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::files::{eventually, files_in, files_of, hosts, rot, rows};
+use crate::files::{files_in, files_of, hosts, rot, rows};
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 const JOIN: &str = "SELECT COUNT(*), SUM(t.k) FROM facts f JOIN t ON t.i = f.i";
 

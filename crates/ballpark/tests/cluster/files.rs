@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
@@ -63,14 +61,4 @@ pub fn rot(file: &Path) -> Result<()> {
     let length = bytes.len();
     bytes[length / 50..length * 3 / 4].iter_mut().step_by(61).for_each(|byte| *byte ^= 0x10);
     Ok(std::io::Write::write_all(&mut fs::OpenOptions::new().write(true).open(file)?, &bytes)?)
-}
-
-/// The limit is there to end a test that has failed, and is far beyond what any of them needs.
-pub fn eventually(what: &str, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
-    let began = Instant::now();
-    while !holds()? {
-        ensure!(began.elapsed() < Duration::from_secs(120), "it never came about that {what}");
-        sleep(Duration::from_millis(50));
-    }
-    Ok(())
 }

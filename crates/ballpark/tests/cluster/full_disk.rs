@@ -11,8 +11,9 @@ use std::{env, thread};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_of, hosts, rows};
+use crate::files::{LAYOUT, TOTALS, each_is_on, files_of, hosts, rows};
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 const IN_NAMESPACE: &str = "BALLPARK_TEST_IN_NAMESPACE";
 const MIB: u64 = 1 << 20;

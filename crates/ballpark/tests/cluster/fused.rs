@@ -4,9 +4,9 @@ use anyhow::{Context, Result, ensure};
 use ballpark_referee::{Interval, Oracle, State, Update};
 use serde_json::{Value, json};
 
-use crate::files::eventually;
 use crate::harness::Harness;
 use crate::side_files::quotes;
+use crate::waits::eventually;
 
 /// A few of each column are NULL, and a few events have no quote. `huge` needs more than 32 bits. A few of it, and of the squares of
 /// `large`, would soon overflow 64.

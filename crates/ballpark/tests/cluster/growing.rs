@@ -6,9 +6,10 @@ use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
-use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_of, rows};
+use crate::files::{LAYOUT, TOTALS, each_is_on, files_of, rows};
 use crate::harness::Harness;
 use crate::partitioned::OTHER_SHAPES;
+use crate::waits::eventually;
 
 const ALIGNED: &str = "SELECT t.v, COUNT(*), SUM(u.w) FROM t JOIN u ON u.k = t.k GROUP BY 1";
 const UNALIGNED: &str = "SELECT t.v, COUNT(*), SUM(u.w) FROM t JOIN u ON u.k = t.i GROUP BY 1";

@@ -11,8 +11,9 @@ use ballpark::client::{Client, Load, Loaded, Source};
 use ballpark_referee::Oracle;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
-use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_of, hosts, rows};
+use crate::files::{LAYOUT, TOTALS, each_is_on, files_of, hosts, rows};
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 #[test]
 fn an_acknowledged_load_is_on_three_hosts_and_survives_two() -> Result<()> {

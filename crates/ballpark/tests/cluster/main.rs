@@ -37,4 +37,5 @@ mod stopping;
 mod tables;
 mod tpch;
 mod upkeep;
+mod waits;
 mod widening;

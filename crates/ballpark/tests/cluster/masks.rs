@@ -9,8 +9,9 @@ use ballpark_referee::{Oracle, State};
 use serde_json::{Value, json};
 
 use crate::exact_only::must_be_exact_only;
-use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_of, hosts, rot, rows};
+use crate::files::{LAYOUT, TOTALS, each_is_on, files_of, hosts, rot, rows};
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 const HASTY: &str = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--away-seconds=2";
 const NEVER_PURGED: &str = "--coordinator-flag=--purge-percent=100";

@@ -5,9 +5,9 @@ use ballpark_referee::{Client, Oracle, Question, State, Update};
 use serde_json::json;
 
 use crate::exact_only::why_exact_only;
-use crate::files::eventually;
 use crate::harness::Harness;
 use crate::rounds::{assert_same_estimates, read_until, sit_out_an_outage, start};
+use crate::waits::eventually;
 
 /// Two blocks, of which one needs a subquery first, and a small table.
 const SQL: &str = "SELECT d.colour, SUM(t.total) / (SELECT SUM(v) FROM facts WHERE v > (SELECT AVG(weight) FROM dims)) AS share \

@@ -11,9 +11,10 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::files::{LAYOUT, TOTALS, eventually, hosts, rows};
+use crate::files::{LAYOUT, TOTALS, hosts, rows};
 use crate::harness::{BINARY, Harness};
 use crate::rollback::trust_the_catalog;
+use crate::waits::eventually;
 
 const CALLS: &str = "trace=/^(f(data)?sync|(mkdir|link|rename)(at2?)?)$";
 

@@ -7,9 +7,10 @@ use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
-use crate::files::{eventually, files_of};
+use crate::files::files_of;
 use crate::greedy::peak_mebibytes;
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 /// Some have no account, and some have one that has yet to come.
 fn orders(range: &str) -> String {

@@ -9,8 +9,9 @@ use anyhow::{Context, Result};
 use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
-use crate::files::{LAYOUT, TOTALS, copy, eventually, files_in, hosts, rot, rows};
+use crate::files::{LAYOUT, TOTALS, copy, files_in, hosts, rot, rows};
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 const SHORT_HISTORY: &str = "--coordinator-flag=--history-seconds=1";
 

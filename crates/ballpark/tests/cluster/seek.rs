@@ -5,8 +5,8 @@ use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
-use crate::files::eventually;
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 const PARTITIONED: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
 

@@ -11,8 +11,8 @@ use ballpark_referee::{Oracle, State};
 use ballpark_storage::Segment;
 use serde_json::{Value, json};
 
-use crate::files::eventually;
 use crate::harness::Harness;
+use crate::waits::{eventually, eventually_within};
 
 /// Some have no quote, and some have one that has yet to come. The first hundred quotes are the busiest.
 const EVENTS: &str = "SELECT i AS id, i % 4 AS g, (hash(i) % 1000)::INTEGER AS v, \
@@ -84,12 +84,8 @@ fn is_laid_out(harness: &Harness) -> Result<bool> {
 
 /// Asks, and so checks every state on the way.
 fn ask_until(harness: &Harness, what: &str, is_done: impl Fn() -> Result<bool>) -> Result<()> {
-    let began = Instant::now();
-    while !is_done()? {
-        ensure!(began.elapsed() < Duration::from_secs(90), "never {what}: {}", state(harness)?);
-        check(harness)?;
-        sleep(Duration::from_millis(200));
-    }
+    eventually_within(90, what, || Ok(is_done()? || check(harness).map(|()| false)?))
+        .with_context(|| state(harness).unwrap_or_default())?;
     check(harness)
 }
 
@@ -282,10 +278,10 @@ fn a_side_file_is_not_taken_for_another_column_that_comes_to_have_its_place() ->
     };
     let ask_until_laid_out = |sql: String| -> Result<()> {
         let (before, began) = (side_files(&harness)?, Instant::now());
-        while began.elapsed() < Duration::from_secs(3) || side_files(&harness)? == before {
-            ensure!(began.elapsed() < Duration::from_secs(60), "{sql}");
+        eventually_within(60, &format!("{sql} is laid out"), || {
             harness.check(&sql)?;
-        }
+            Ok(began.elapsed() >= Duration::from_secs(3) && side_files(&harness)? != before)
+        })?;
         harness.check(&sql)
     };
     ask_until_laid_out(by("quote", "tariff"))?;
@@ -334,12 +330,7 @@ fn a_damaged_side_file_is_made_again_and_one_whose_segment_has_gone_is_swept() -
     lay_out(&harness)?;
 
     change(&harness, "DELETE FROM events")?;
-    let began = Instant::now();
-    while !side_files(&harness)?.is_empty() {
-        ensure!(began.elapsed() < Duration::from_secs(120), "side files outlived their segments");
-        sleep(Duration::from_millis(500));
-    }
-    Ok(())
+    eventually("side files go with their segments", || Ok(side_files(&harness)?.is_empty()))
 }
 
 #[test]

@@ -6,8 +6,9 @@ use anyhow::Result;
 use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
-use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_in, files_of, hosts, rot, rows};
+use crate::files::{LAYOUT, TOTALS, each_is_on, files_in, files_of, hosts, rot, rows};
 use crate::harness::Harness;
+use crate::waits::eventually;
 
 const HASTY: &str = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--away-seconds=2";
 

@@ -10,9 +10,9 @@ use serde_json::{Value, json};
 use super::cases::{Case, on_threads};
 use super::report::Report;
 use crate::dealt::by_value::found_by_value;
-use crate::files::eventually;
 use crate::harness::Harness;
 use crate::partitioned::OTHER_SHAPES;
+use crate::waits::eventually;
 
 const ROUNDS: u32 = 8;
 /// A large table's first round is a far smaller share of it than one in eight.

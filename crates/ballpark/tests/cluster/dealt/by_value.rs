@@ -7,10 +7,10 @@ use ballpark_referee::{Oracle, State, Update};
 use serde_json::{Value, json};
 
 use super::DEAL;
-use crate::files::eventually;
 use crate::harness::Harness;
 use crate::rounds::{assert_same_estimates, read_until};
 use crate::side_files::quotes;
+use crate::waits::eventually;
 
 const JOINED: &str = "events e JOIN quotes q ON q.id = e.quote WHERE day > DATE '2026-01-09'";
 

@@ -9,9 +9,9 @@ use anyhow::{Result, ensure};
 use ballpark_referee::{Oracle, State};
 use serde_json::{Value, json};
 
-use crate::files::eventually;
 use crate::harness::Harness;
 use crate::side_files::{plan, quotes};
+use crate::waits::eventually;
 
 const DEAL: &str = "CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM \"events\"";
 const MARGIN: &str = "SELECT lane, kind, COUNT(*) AS n, SUM(revenue - cost) AS margin FROM events e \
