@@ -4,7 +4,6 @@ import json
 import shutil
 import subprocess
 import threading
-import time
 from contextlib import closing, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -12,11 +11,11 @@ from pathlib import Path
 import psycopg
 import pytest
 from harness import Cluster, Refused, eventually
-from waits import within
 from test_full_catalog import alone
 from test_liveness import cut  # noqa: F401
 from test_sick_disks import disk_faults, faulty, folder, ids, segments, status, workers  # noqa: F401
 from test_silent_coordinators import connect, files
+from waits import within
 
 
 def listed(cluster):

@@ -1,8 +1,9 @@
 """A cluster's folder and a backup that an earlier release wrote open whole.
 
-They are in format-13/ (from 255d56e), format-14/ (c173364), format-15/ (a220714), format-16/ (6d0ddfd) and
-format-17/ (6cc3c335), by the catalog's format, with no keys or tokens. All have segments 12 and backup 9. To write one
-again, run this file with its number, with PYTHONPATH=python, and with BALLPARK_BINARY set to that release.
+They are in format-13/ (from 255d56e), format-14/ (c173364), format-15/ (a220714), format-16/ (6d0ddfd),
+format-17/ (6cc3c335) and format-18/ (9b80bfc7), by the catalog's format, with no keys or tokens. All have segments 12
+and backup 9. To write one again, run this file with its number, with PYTHONPATH=python, and with BALLPARK_BINARY set to
+that release.
 """
 
 import shutil
@@ -12,6 +13,7 @@ from datetime import date, timedelta
 from pathlib import Path
 
 import pytest
+import upgrade_samples
 from harness import Cluster, Refused, eventually
 from test_catalog import change_node
 from test_retention import ids, jump
@@ -91,7 +93,10 @@ def write_entries_of_several_parts(cluster):
 
 
 def write_fixture(scratch, fixture):
-    cluster = Cluster(scratch, f"{FLAGS} --coordinator-flag=--history-seconds=2")
+    has_versions = fixture >= fixture_of(18)
+    versions = upgrade_samples.KEEP_VERSIONS if has_versions else ""
+    cluster = Cluster(scratch, f"{FLAGS} --coordinator-flag=--history-seconds=2 {versions}", **upgrade_samples.clock(0))
+    shutil.rmtree(fixture, ignore_errors=True)
     for load_id in LOADS:
         load(cluster, load_id)
     for statement in STATEMENTS:
@@ -99,6 +104,9 @@ def write_fixture(scratch, fixture):
     eventually(lambda: has_projection(cluster))
     if fixture >= fixture_of(17):
         hold_a_jump(cluster)
+    if has_versions:
+        upgrade_samples.write(cluster, "early")
+        cluster.run("backup", fixture / "backup")
     # All that goes into a checkpoint, and the rest into entries after it.
     version = cluster.last("SELECT COUNT(*) FROM payroll")["snapshot"]
     eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
@@ -109,9 +117,10 @@ def write_fixture(scratch, fixture):
         change_node(cluster, "coordinator-0", flags=flags)
         cluster.manage("up")
         write_entries_of_several_parts(cluster)
+    if has_versions:
+        upgrade_samples.write(cluster, "late")
     cluster.sql(ROUNDED_TODAY if fixture >= fixture_of(15) else ROUNDED)
     cluster.sql("CREATE VIEW total AS SELECT SUM(pay) FROM payroll", token=cluster.tokens["loader"])
-    shutil.rmtree(fixture, ignore_errors=True)
     cluster.run("backup", fixture / "backup")
     cluster.down()
     for folder in FOLDERS:
@@ -147,7 +156,7 @@ def assert_whole(cluster, known_loads):
 
 
 @pytest.mark.parametrize("bring_in", [upgrade, restore])
-@pytest.mark.parametrize("number", [13, 14, 15, 16, 17])
+@pytest.mark.parametrize("number", [13, 14, 15, 16, 17, 18])
 def test_what_an_earlier_release_wrote_opens_whole_and_can_be_added_to(up, bring_in, number):
     fixture = fixture_of(number)
     records = list(fixture.glob("catalog/*/*"))
@@ -187,9 +196,10 @@ def assert_entries_of_several_parts(cluster):
 
 
 @pytest.mark.parametrize("bring_in", [upgrade, restore])
-def test_transactions_retentions_and_undos_of_an_earlier_release_open_whole(up, bring_in):
+@pytest.mark.parametrize("number", [17, 18])
+def test_transactions_retentions_and_undos_of_an_earlier_release_open_whole(up, bring_in, number):
     cluster = up(FLAGS)
-    bring_in(cluster, fixture_of(17))
+    bring_in(cluster, fixture_of(number))
     assert_entries_of_several_parts(cluster)
     for load_id in ORDERS:
         assert "nothing was added twice" in load_orders(cluster, load_id)
@@ -227,12 +237,56 @@ def test_a_checkpoint_in_the_new_format_keeps_what_the_old_one_had(up):
     cluster = up(f"{FLAGS} --coordinator-flag=--history-seconds=1")
     upgrade(cluster, fixture_of(17))
     cluster.sql("ALTER TABLE lines ADD PRIMARY KEY (id)")
+    restart_from_a_checkpoint(cluster)
+    assert_whole(cluster, LOADS)
+    assert_entries_of_several_parts(cluster)
+
+
+def restart_from_a_checkpoint(cluster):
+    cluster.sql("CREATE TABLE since (id BIGINT)")
     version = cluster.last("SELECT COUNT(*) FROM payroll")["snapshot"]
     eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
     cluster.manage("down")
     cluster.manage("up")
-    assert_whole(cluster, LOADS)
-    assert_entries_of_several_parts(cluster)
+
+
+@pytest.mark.parametrize("check", [upgrade_samples.assert_present, upgrade_samples.assert_past])
+@pytest.mark.parametrize("checkpointed", [False, True])
+def test_deleted_keys_versions_and_schemas_of_an_earlier_release_open_whole(up, check, checkpointed):
+    history = "--coordinator-flag=--history-seconds=1" if checkpointed else ""
+    cluster = up(f"{FLAGS} {upgrade_samples.KEEP_VERSIONS} {history}", **upgrade_samples.clock(1))
+    upgrade(cluster, fixture_of(18))
+    if checkpointed:
+        restart_from_a_checkpoint(cluster)
+    for era in upgrade_samples.ERAS:
+        check(cluster, era)
+
+
+def test_deleted_keys_and_schemas_of_an_earlier_releases_backup_open_whole(up):
+    cluster = up(FLAGS)
+    restore(cluster, fixture_of(18))
+    for era in upgrade_samples.ERAS:
+        upgrade_samples.assert_present(cluster, era)
+
+
+def test_an_earlier_releases_backup_keeps_its_versions_under_the_next_backup(up):
+    cluster = up(FLAGS)
+    upgrade(cluster, fixture_of(18))
+    backup = shutil.copytree(fixture_of(18) / "backup", cluster.folder / "backup")
+    first = min(int(file.stem) for file in backup.glob("versions/*.json"))
+    cluster.sql("DROP TABLE early.renamed")
+    cluster.run("backup", backup, "--keep-days", 30_000, "--moved")
+    empty = up(FLAGS)
+    empty.run("restore", backup, "--version", first)
+    upgrade_samples.assert_present(empty, "early")
+
+
+def test_a_load_of_deletions_from_before_an_upgrade_is_undone_with_its_deleted_keys(up):
+    cluster = up(FLAGS, **upgrade_samples.clock(1))
+    upgrade(cluster, fixture_of(18))
+    cluster.run("undo", "late.last_fed", "deletions")
+    upgrade_samples.feed(cluster, "late.last_fed", "next", "9,4,c")
+    assert upgrade_samples.keys(cluster, "late.last_fed") == [1, 2, 3, 9]
 
 
 if __name__ == "__main__":
