@@ -1,7 +1,7 @@
 //! Parts of a query that are used twice, and might not give the same rows twice.
 //!
-//! A CTE or a view is written out at each use. But floats add up otherwise in another order, a LIMIT or a window breaks
-//! ties as the rows come, and `random()` is new each time. So such a part is put under a [`Once`], through which no
+//! A CTE or a view is written out at each use. But floats add up otherwise in another order, a LIMIT, a window or an ASOF
+//! JOIN breaks ties as the rows come, and `random()` is new each time. So such a part is put under a [`Once`], through which no
 //! rule moves anything. It is run for one of its places, and its rows stand in all of them.
 
 use std::collections::HashMap;
@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{Query, Statement, Visit, Visitor};
 
-use super::Reference;
+use super::{Reference, asof};
 
 /// The alias that tells a CTE from a view or a subquery, whose every use has random numbers of its own.
 const CTE: &str = "#cte";
@@ -253,6 +253,7 @@ pub fn unsteady_steps(aggregation: &LogicalPlan) -> usize {
 pub fn is_unsteady(step: &LogicalPlan) -> bool {
     let depends_on_order = match step {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
+        LogicalPlan::Join(join) => asof::is_one(join),
         LogicalPlan::Aggregate(it) => it.aggr_expr.iter().any(|call| {
             let Expr::AggregateFunction(call) = call.clone().unalias() else { return false };
             let is_float = |arg: &Expr| arg.get_type(it.input.schema()).is_ok_and(|of| of.is_floating());

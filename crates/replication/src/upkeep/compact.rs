@@ -154,7 +154,9 @@ impl<F: Fleet> Steward<'_, F> {
     ) -> bool {
         let id = stored.info.id;
         let is_awaited = if is_urgent { snapshot.is_awaited_by_a_build(id) } else { snapshot.is_pending(id) };
-        !is_awaited && stored.files().all(|file| view.is_reachable(file)) && !self.busy.lock().contains(&id)
+        !is_awaited
+            && stored.files().all(|file| self.can_rewrite(file, view, snapshot))
+            && !self.busy.lock().contains(&id)
     }
 
     /// Those that every home has room for, even if the new files should be half as large again as the old.

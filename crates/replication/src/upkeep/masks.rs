@@ -19,6 +19,7 @@ use itertools::Itertools;
 
 use super::compact::{Merge, tier};
 use super::repair::View;
+use super::zones::require_as_many_zones;
 use super::{Steward, UpkeepOptions};
 use crate::copies::Fleet;
 use crate::ingest::{BuildMask, Delivery, MaskSource};
@@ -63,8 +64,9 @@ impl<F: Fleet> Steward<'_, F> {
         let survey = self.survey.lock();
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         let small = table.segments.mask_files().filter(|file| file.info.stored_rows <= LARGEST_MERGED_ROWS);
-        let by_partition =
-            small.filter(|file| view.is_reachable(file)).into_group_map_by(|file| file.info.partition);
+        let by_partition = small
+            .filter(|file| self.can_rewrite(file, &view, snapshot))
+            .into_group_map_by(|file| file.info.partition);
         let due = by_partition.into_values().flat_map(|mut files| {
             files.sort_by_key(|file| file.info.stored_rows);
             let sizes = files.iter().take(MOST_MERGED).map(|file| file.info.stored_rows).collect_vec();
@@ -98,6 +100,8 @@ impl<F: Fleet> Steward<'_, F> {
         let confirmed = self.fleet.latest().await?;
         delivery.confirm(&confirmed).await?;
         let (removed, added) = (Vec::from_iter(files), delivery.masks());
+        let old = table.segments.mask_files().filter(|file| removed.contains(&file.info.id));
+        require_as_many_zones(old.map(|file| &**file), added.iter().map(|mask| &mask.file), &confirmed)?;
         tracing::info!(table = table.name, from = removed.len(), into = added.len(), "merging masks");
         let merge = MaskMerge { table_id: table.id, begun: confirmed.version, removed, added };
         delivery.commit(Change::MergeMasks(merge)).await.map(drop)

@@ -35,6 +35,7 @@ mod room;
 mod survey;
 mod sweep;
 mod versions;
+mod zones;
 
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 
 use super::Steward;
+use super::zones::require_as_many_zones;
 use crate::claims::Stake;
 use crate::copies::Fleet;
 use crate::ingest::{Delivery, FindLateDeletions};
@@ -34,7 +35,9 @@ impl<F: Fleet> Steward<'_, F> {
     ) -> Result<()> {
         let confirm = || async {
             let confirmed = self.fleet.latest().await?;
-            Ok::<_, Error>((confirmed.version, delivery.confirm(&confirmed).await?))
+            let added = delivery.confirm(&confirmed).await?;
+            require_as_many_zones(inputs.iter().map(|input| &***input), &added, &confirmed)?;
+            Ok::<_, Error>((confirmed.version, added))
         };
         let (mut begun, mut added) = confirm().await?;
         let (mut claimant, mut refusal) = (self.claimant.map(|claimant| claimant(table.id)), None);

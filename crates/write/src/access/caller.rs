@@ -249,11 +249,13 @@ impl Caller {
         };
         let own = of(&|to| self.is_user(to)).or_else(|| of(&|to| self.is_in_group(to)));
         let value = own.or_else(|| of(&|to| to == PUBLIC));
-        // A limit under the bare name may be meant for this user, and may be all that shuts them out. So it holds, but
-        // lifts no other. SQL puts a name that has no quotes in lower case.
+        // A limit under the bare name may be meant for this user or one of their groups, and may be all that shuts them
+        // out. So it holds, but lifts no other. SQL puts a name that has no quotes in lower case.
         let is_limit = matches!(setting, Setting::MaxQueries | Setting::StatementTimeout);
         let is_in_doubt = is_limit && of(&|to| self.is_user(to)).is_none();
-        let is_name = |to: &str| to == self.name || to == self.name.to_lowercase();
+        let is_name = |to: &str| {
+            to == self.name || self.groups.iter().chain([&self.name]).any(|name| to == name.to_lowercase())
+        };
         let doubtful = of(&|to| is_in_doubt && is_name(to) && to != PUBLIC && !self.is_in_group(to));
         let asked = self.statement_timeout.filter(|_| setting == Setting::StatementTimeout);
         value

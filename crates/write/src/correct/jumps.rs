@@ -35,9 +35,12 @@ impl Rule {
         Self { kept, max_gap: retention.and_then(|it| it.max_gap_days).map_or(usual, i64::from) }
     }
 
-    /// The first day that is kept, counting back from this one.
+    /// The first day that is kept, counting back from this one. A day is kept whole if any of it is within the retention.
     pub fn limit(&self, day: i64) -> Option<i64> {
-        Date32Type::subtract_month_day_nano_opt(day.try_into().ok()?, self.kept?).map(i64::from)
+        let kept = self.kept?;
+        let whole_days = IntervalMonthDayNano { nanoseconds: 0, ..kept };
+        let limit = Date32Type::subtract_month_day_nano_opt(day.try_into().ok()?, whole_days)?;
+        Some(i64::from(limit) + kept.nanoseconds.saturating_neg().div_euclid(NANOSECONDS_IN_DAY))
     }
 
     pub fn is_established(&self, count: &Reckoning) -> bool {
@@ -114,6 +117,12 @@ mod tests {
         assert_eq!(after(usual, &[days(&[(-900, -900), (1, 600)])]), (-900, Some(600)));
         assert_eq!(after(usual, &[Vec::from_iter((0..=3000).step_by(30))]), (0, Some(3000)));
         assert_eq!(after(rule("2 days", None), &[days(&[(28, 30), (33, 33)])]), (30, Some(33)));
+    }
+
+    #[test]
+    fn a_part_of_a_day_keeps_that_day() {
+        let limits = ["1 second", "24 hours", "47 hours", "1.5 days", "2 days -1 hour", "2 days 1 hour"];
+        assert_eq!(limits.map(|interval| rule(interval, None).limit(10)), [9, 9, 8, 8, 8, 7].map(Some));
     }
 
     #[test]
