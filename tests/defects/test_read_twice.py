@@ -1,0 +1,84 @@
+"""Rows that may be any of several, or a float's last digit, are the same wherever one query reads them."""
+
+import pytest
+from harness import holds
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    cluster = module_up("--workers 3 --partitions 8")
+    cluster.duckdb.execute("SET threads = 1; SELECT setseed(0.5)")
+    events = "i AS id, i // 4 AS k, i % 500 AS lane, 100 AS at, (random() * 1000)::INT AS x, random() * 1000 AS f"
+    cluster.load("events", f"SELECT {events} FROM range(300000) t(i)", "--shard-key k")
+    for table, since in [("untied", "i // 500"), ("tied", "0")]:
+        rates = f"i AS rate_id, i % 500 AS lane, {since} AS since, (random() * 1000)::INT AS rate"
+        cluster.load(table, f"SELECT {rates} FROM range(10000) t(i)")
+    return cluster
+
+
+def priced(rates):
+    return f"SELECT e.lane, f, rate_id, rate FROM events e ASOF JOIN {rates} r ON e.lane = r.lane AND e.at >= r.since"
+
+
+def assert_estimates_hold(cluster, sql):
+    """Of the first column. Where all is well, three half-widths are missed less than once in a million runs."""
+    *estimates, last = cluster.updates(sql, max_step=0.2)
+    assert last["state"] == "exact", last
+    for cell in (row[0] for update in estimates for row in update["rows"]):
+        if isinstance(cell, dict) and None not in cell.values():
+            width = cell["high"] - cell["low"]
+            assert holds({"low": cell["low"] - width, "high": cell["high"] + width}, last["rows"][0][0]), last["rows"]
+
+
+@pytest.mark.xfail(reason="KA07: each reading of an ASOF JOIN breaks ties by the columns that it needs")
+@pytest.mark.parametrize(
+    "difference",
+    [
+        "WITH p AS ({}) SELECT (SELECT SUM(rate) FROM p) - (SELECT SUM(rate) FROM p WHERE rate_id >= 0)",
+        "SELECT COUNT(rate_id) FROM (SELECT *, MIN(rate) OVER (PARTITION BY lane) AS m FROM ({})) WHERE rate < m",
+    ],
+    ids=["cte", "window"],
+)
+def test_KA07_an_asof_join_has_the_same_rows_wherever_it_is_read(cluster, difference):
+    assert cluster.sql(difference.format(priced("untied"))) == [[0]]
+    assert cluster.sql(difference.format(priced("tied"))) == [[0]]
+
+
+@pytest.mark.xfail(reason="KA08: the second pass breaks an ASOF JOIN's ties otherwise than the estimates did")
+def test_KA08_the_estimates_of_an_asof_join_hold_its_exact_answer(cluster):
+    for rates in ["untied", "tied"]:
+        assert_estimates_hold(cluster, f"SELECT SUM(rate), arg_max(rate_id, f) FROM ({priced(rates)})")
+
+
+@pytest.mark.xfail(reason="KA09: a CTE's grand total of floats is summed once for each use")
+def test_KA09_a_total_of_floats_is_the_same_wherever_its_cte_is_used(cluster):
+    for column in ["x", "f"]:
+        total = f"SELECT SUM({column}) AS total, COUNT(*) AS n FROM events"
+        sql = f"WITH t AS ({total}) SELECT COUNT(*) FROM t a, t b WHERE a.total = b.total AND b.n > 0"
+        assert [cluster.sql(sql, max_step=0.2) for _ in range(40)] == [[[1]]] * 40
+
+
+@pytest.mark.xfail(reason="KA10: ANY_VALUE of a shard key is its least value in estimates, and another in the end")
+@pytest.mark.parametrize("aggregates", ["MEDIAN(x)", "AVG(x), STDDEV(f)"])
+def test_KA10_estimates_over_any_value_hold_the_exact_answer(cluster, aggregates):
+    for pick in ["MIN", "ANY_VALUE"]:
+        keys = f"SELECT k, {pick}(x) AS x, {pick}(f) AS f FROM events GROUP BY k"
+        assert_estimates_hold(cluster, f"SELECT {aggregates} FROM ({keys})")
+
+
+@pytest.mark.xfail(reason="KA11: the second pass breaks the ties for a key's first row otherwise than the estimates did")
+@pytest.mark.parametrize(
+    "firsts",
+    [
+        "SELECT f FROM visits QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY {}) = 1",
+        "SELECT k, arg_max(g, {}) AS f FROM visits GROUP BY k",
+    ],
+    ids=["row_number", "arg_max"],
+)
+def test_KA11_estimates_over_tied_first_rows_hold_the_exact_answer(up, firsts):
+    cluster = up("--workers 3 --partitions 8")
+    for day in range(2):
+        visits = f"i // 2 AS k, 2 * i + {day} AS id, 0 AS at, 500 * {day} + random() * 100 AS f, random() * 1000 AS g"
+        cluster.load("visits", f"SELECT {visits} FROM range(200000) t(i)", "--shard-key k")
+    for order in ["id", "at"]:
+        assert_estimates_hold(cluster, f"SELECT AVG(f), STDDEV(f) FROM ({firsts.format(order)})")
