@@ -1,7 +1,9 @@
 """Rows that may be any of several, or a float's last digit, are the same wherever one query reads them."""
 
+import contextlib
+
 import pytest
-from harness import holds
+from harness import Refused, holds
 
 
 @pytest.fixture(scope="module")
@@ -66,7 +68,7 @@ def test_KA10_estimates_over_any_value_hold_the_exact_answer(cluster, aggregates
         assert_estimates_hold(cluster, f"SELECT {aggregates} FROM ({keys})")
 
 
-@pytest.mark.xfail(reason="KA11: the second pass breaks the ties for a key's first row otherwise than the estimates did")
+@pytest.mark.xfail(reason="KA11: the second pass takes other tied rows for a key's first than the estimates did")
 @pytest.mark.parametrize(
     "firsts",
     [
@@ -82,3 +84,37 @@ def test_KA11_estimates_over_tied_first_rows_hold_the_exact_answer(up, firsts):
         cluster.load("visits", f"SELECT {visits} FROM range(200000) t(i)", "--shard-key k")
     for order in ["id", "at"]:
         assert_estimates_hold(cluster, f"SELECT AVG(f), STDDEV(f) FROM ({firsts.format(order)})")
+
+
+@pytest.mark.xfail(reason="KA12: the condition of a WHEN is copied for each column, and a view in it is drawn anew")
+def test_KA12_a_merge_applies_one_clause_to_a_whole_row(cluster):
+    def damaged_rows(table, sampling):
+        cluster.sql(f"CREATE TABLE {table} AS SELECT id, 0 AS a, 0 AS b FROM events WHERE id < 1000")
+        cluster.sql(f"CREATE VIEW {table}_sample AS SELECT id FROM events WHERE id < 1000 AND {sampling}")
+        with contextlib.suppress(Refused):
+            cluster.sql(
+                f"MERGE INTO {table} t USING (SELECT id FROM events WHERE id < 1100) s ON s.id = t.id "
+                f"WHEN MATCHED AND t.id IN (SELECT id FROM {table}_sample) THEN UPDATE SET a = 1, b = 1 "
+                "WHEN NOT MATCHED THEN INSERT VALUES (s.id, 2, 2)"
+            )
+        return cluster.sql(f"SELECT COUNT(*) FROM {table} WHERE id IS NULL OR (a = b) IS NOT TRUE")
+
+    assert damaged_rows("even", "id % 2 = 0") == [[0]]
+    assert damaged_rows("drawn", "random() < 0.5") == [[0]]
+
+
+@pytest.mark.xfail(reason="KA13: a random value is copied, and each copy is drawn anew")
+@pytest.mark.parametrize(
+    "impossible",
+    [
+        "SELECT r FROM (SELECT id, {} AS r FROM events GROUP BY id, f HAVING r < 0.5) WHERE r >= 0.5",
+        "SELECT r FROM (SELECT {} AS r FROM events QUALIFY r < 0.5 AND RANK() OVER (ORDER BY k) > 0) WHERE r >= 0.5",
+        "SELECT b FROM (SELECT width_bucket({} * 3 - 1, 0, 1, 10) AS b FROM events) WHERE b < 0 OR b > 11",
+        "SELECT a FROM (SELECT arg_max(IF({} < 0.5, x, NULL), id) AS a FROM events GROUP BY lane) WHERE a IS NULL",
+    ],
+    ids=["having", "qualify", "width_bucket", "arg_max"],
+)
+def test_KA13_a_random_value_is_drawn_once(cluster, impossible):
+    assert cluster.sql(impossible.format("(f / 1000)") + " LIMIT 1") == []
+    with contextlib.suppress(Refused):
+        assert cluster.sql(impossible.format("random()") + " LIMIT 1") == []
