@@ -1,0 +1,351 @@
+"""Feeds, `sync`, drivers and sign-in, each beside another feature. A control that fails is no expected failure."""
+
+import base64
+import contextlib
+import datetime
+import json
+import os
+import re
+import subprocess
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from urllib.parse import parse_qsl, urlsplit
+
+import ballpark
+import deltalake
+import flask
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import requests
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from harness import BINARY, Cluster, Refused, eventually
+from werkzeug.serving import make_server
+
+
+def open_bug(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=reason, raises=AssertionError)
+
+
+def control(holds: object) -> None:
+    if not holds:
+        pytest.fail("the control has failed")
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up: Callable[[str], Cluster]) -> Cluster:
+    return module_up("--workers 2")
+
+
+def ids(cluster: Cluster, table: str) -> list[int]:
+    return [key for (key,) in cluster.sql(f"SELECT id FROM {table} ORDER BY id")]
+
+
+def is_answered(cluster: Cluster, sql: str, token: str) -> bool:
+    try:
+        return cluster.last(sql, token=token)["state"] == "exact"
+    except Refused:
+        return False
+
+
+@open_bug("KB01: with no schema, a column's default in the old row makes it another row, whose deletion is passed over")
+def test_KB01_a_row_that_one_transaction_creates_and_deletes_is_gone(cluster: Cluster) -> None:
+    def is_deleted_or_refused(table: str, deleting_transaction: int) -> bool:
+        # The source has `status TEXT NOT NULL DEFAULT 'new'`, and logs only the key of an old row.
+        changes = [
+            ("c", None, {"id": 1, "status": "new"}, 1),
+            ("c", None, {"id": 2, "status": "paid"}, 2),
+            ("d", {"id": 2, "status": "new"}, None, deleting_transaction),
+        ]
+        records = "\n".join(
+            json.dumps({"op": op, "before": old, "after": new, "source": {"connector": "postgresql", "txId": tx}})
+            for op, old, new, tx in changes
+        )
+        done = cluster.run(
+            "load", table, "-", "--format", "debezium", "--primary-key", "id", input=records, check=False
+        )
+        return done.returncode != 0 or ids(cluster, table) == [1]
+
+    control(is_deleted_or_refused("apart", 3) and ids(cluster, "apart") == [1])
+    assert is_deleted_or_refused("together", 2)
+
+
+@open_bug("KB02: an undo leaves the files that a later `sync` has put in the place of the load's")
+def test_KB02_sync_brings_back_an_undone_load_whose_files_it_has_followed(cluster: Cluster, tmp_path: Path) -> None:
+    def after_an_undo(table: str, compacts: bool) -> list[int]:
+        def sync() -> str:
+            return cluster.run("sync", table, tmp_path / table, "--primary-key", "id", "--follow-deletions").stdout
+
+        for keys in ([1, 2], [3, 4]):
+            deltalake.write_deltalake(tmp_path / table, pa.table({"id": keys}), mode="append")
+            (load_id,) = re.findall(r"as load (\w+)", sync())
+        if compacts:
+            deltalake.DeltaTable(tmp_path / table).optimize.compact()
+        sync()
+        # A refusal of the undo would be sound too.
+        cluster.run("undo", table, load_id, check=False)
+        sync()
+        return ids(cluster, table)
+
+    control(after_an_undo("as_written", compacts=False) == [1, 2, 3, 4])
+    assert after_an_undo("compacted", compacts=True) == [1, 2, 3, 4]
+
+
+def encoded(part: bytes) -> str:
+    return base64.urlsafe_b64encode(part).decode().rstrip("=")
+
+
+class Provider:
+    """Each person's code, access token and refresh token is their subject. It is asked again every second."""
+
+    def __init__(self) -> None:
+        app, self.key = flask.Flask(__name__), Ed25519PrivateKey.generate()
+        self.server = make_server("127.0.0.1", 0, app, threaded=True)
+        self.url = f"http://127.0.0.1:{self.server.port}"
+        self.people: dict[str, dict] = {}
+        self.renewals: Counter[str] = Counter()
+        self.renews_id_tokens = True
+        endpoints = {f"{name}_endpoint": f"{self.url}/{name}" for name in ("authorization", "token", "userinfo")}
+        key = {"kty": "OKP", "crv": "Ed25519", "x": encoded(self.key.public_key().public_bytes_raw())}
+        discovery = {"issuer": self.url, "jwks_uri": f"{self.url}/keys", **endpoints}
+        app.add_url_rule("/.well-known/openid-configuration", "discovery", lambda: discovery)
+        app.add_url_rule("/keys", "keys", lambda: {"keys": [key]})
+        app.add_url_rule("/userinfo", "info", lambda: self.people[flask.request.authorization.token])
+        app.post("/token")(self.token)
+
+    def token(self) -> dict:
+        form = flask.request.form
+        who, is_renewal = form.get("refresh_token") or form["code"], "refresh_token" in form
+        tokens = {"access_token": who, "refresh_token": who, "expires_in": 1}
+        claims = {"iss": self.url, "aud": "ballpark", "exp": int(time.time()) + 3600, **self.people[who]}
+        signed = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "EdDSA"}, claims))
+        if self.renews_id_tokens or not is_renewal:
+            tokens["id_token"] = f"{signed}.{encoded(self.key.sign(signed.encode()))}"
+        self.renewals[who] += is_renewal
+        return tokens
+
+    def sign_in(self, url: str, who: str, groups: list[str]) -> str:
+        begun = requests.get(f"{url}/sign-in", {"console": url}, allow_redirects=False, timeout=60)
+        asked = dict(parse_qsl(urlsplit(begun.headers["location"]).query))
+        address = {"email": f"{who}@example.com", "email_verified": True}
+        self.people[who] = {"sub": who, "nonce": asked["nonce"], "groups": groups, **address}
+        reply, cookie = {"code": who, "state": asked["state"]}, {"Cookie": begun.headers["set-cookie"].split(";")[0]}
+        ended = requests.get(asked["redirect_uri"], reply, headers=cookie, allow_redirects=False, timeout=60)
+        return dict(parse_qsl(urlsplit(ended.headers["location"]).fragment))["token"]
+
+
+@pytest.fixture
+def provider() -> Iterator[Provider]:
+    provider = Provider()
+    threading.Thread(target=provider.server.serve_forever, daemon=True).start()
+    yield provider
+    provider.server.shutdown()
+
+
+@open_bug("KB03: a renewal with no ID token, or with a new address, takes no group away")
+@pytest.mark.parametrize("renewal", ["no_id_token", "new_address"])
+def test_KB03_a_session_ends_with_its_group_whatever_the_renewal_is_like(
+    up: Callable[[str], Cluster], provider: Provider, renewal: str
+) -> None:
+    flags = [f"issuer={provider.url}", "client-id=ballpark", "role=pricing=reader"]
+    cluster = up("--workers 1 " + " ".join(f"--coordinator-flag=--oidc-{flag}" for flag in flags))
+    for sql in ("CREATE TABLE pay AS SELECT 1 AS x", "REVOKE SELECT ON pay FROM PUBLIC", "GRANT SELECT ON pay TO hr"):
+        cluster.sql(sql)
+
+    def loses_the_table(who: str, **changes: str) -> bool:
+        session = provider.sign_in(cluster.urls[0], who, ["pricing", "hr"])
+        control(is_answered(cluster, "SELECT x FROM pay", session))
+        provider.people[who] |= {"groups": ["pricing"], **changes}
+        # A coordinator has heeded one renewal before it asks for the next.
+        enough = provider.renewals[who] + 4
+        eventually(lambda: not is_answered(cluster, "SELECT x FROM pay", session) or provider.renewals[who] >= enough)
+        return not is_answered(cluster, "SELECT x FROM pay", session)
+
+    control(loses_the_table("ada"))
+    provider.renews_id_tokens = renewal != "no_id_token"
+    assert loses_the_table("bo", **({"email": "bo.lee@example.com"} if renewal == "new_address" else {}))
+
+
+@open_bug("KB04: the limit is stored for the name in lower case, which is nobody's group")
+def test_KB04_a_limit_on_a_group_with_capitals_holds_or_is_refused(cluster: Cluster) -> None:
+    def is_shut_out_or_refused(user: str, group: str) -> bool:
+        token = cluster.run(
+            "token", user, "--group", group, "--file", cluster.dir / "credentials/tokens"
+        ).stdout.strip()
+        eventually(lambda: is_answered(cluster, "SELECT 1", token))
+        is_done = is_answered(cluster, f"ALTER USER {group} SET max_queries = 0", cluster.token)
+        return not is_done or not is_answered(cluster, "SELECT 1", token)
+
+    control(is_shut_out_or_refused("cy", "interns"))
+    assert is_shut_out_or_refused("dee", "Contractors")
+
+
+@open_bug("KB05: a load from Python takes the defaults that an export has in its columns' metadata")
+def test_KB05_a_table_that_is_loaded_from_an_export_has_no_hidden_default(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.sql("CREATE TABLE fees (id BIGINT, fee BIGINT DEFAULT 5)")
+    cluster.sql("INSERT INTO fees VALUES (1, 7)")
+    cluster.run("export", "fees", file := tmp_path / "fees.parquet")
+    cluster.run("load", "by_command", file)
+    ballpark.Client(cluster.urls, cluster.token).load("by_python", pq.read_table(file))
+
+    def omitted_fee(table: str) -> list:
+        cluster.sql(f"INSERT INTO {table} (id) VALUES (2)")
+        return cluster.sql(f"SELECT fee FROM {table} WHERE id = 2")
+
+    control(omitted_fee("by_command") == [[None]])
+    assert omitted_fee("by_python") == [[None]]
+
+
+@open_bug("KB06: the search for the files' rows compares JSON, which is refused, and that passes for not finding them")
+def test_KB06_sync_does_not_double_a_copy_that_has_a_list(cluster: Cluster, tmp_path: Path) -> None:
+    def after_a_copy(table: str, tags: list) -> list[int]:
+        (folder := tmp_path / table).mkdir()
+        pq.write_table(pa.table({"id": [1, 2], "tags": tags}), folder / "a.parquet")
+        cluster.run("sync", table, folder)
+        cluster.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table}")
+        cluster.run("sync", table, folder, check=False)
+        return ids(cluster, table)
+
+    control(after_a_copy("with_texts", ["a", "b"]) == [1, 2])
+    assert after_a_copy("with_lists", [["a"], ["b"]]) == [1, 2]
+
+
+@open_bug("KB07: the `sync` that is overtaken meets the other's keys, and takes that for the source's fault")
+def test_KB07_two_syncs_of_a_table_with_a_key_both_go_on(cluster: Cluster, tmp_path: Path) -> None:
+    def both_go_on(table: str, key: str) -> bool:
+        (folder := tmp_path / table).mkdir()
+        cluster.sql(f"CREATE TABLE {table} (id BIGINT {key})")
+        command = [BINARY, "sync", table, folder, "--every", "0.01"]
+        variables = {**os.environ, "BALLPARK_URL": ",".join(cluster.urls), "BALLPARK_TOKEN": cluster.token}
+        syncs = [subprocess.Popen(command, env=variables, stdout=subprocess.DEVNULL) for _ in range(2)]
+        try:
+            for number in range(40):
+                (folder / ".new").write_text(f"id\n{number}\n")
+                (folder / ".new").rename(folder / f"{number}.csv")
+                eventually(lambda number=number: number in ids(cluster, table), every=0.01)
+            return all(sync.poll() is None for sync in syncs)
+        finally:
+            for sync in syncs:
+                sync.kill()
+                sync.wait()
+
+    control(both_go_on("unkeyed", ""))
+    assert both_go_on("keyed", "PRIMARY KEY")
+
+
+def connect(cluster: Cluster, token: str | None = None) -> psycopg.Connection:
+    port = urlsplit(cluster.urls[0]).port
+    return psycopg.connect(host="127.0.0.1", port=port, user="any", password=token or cluster.token, autocommit=True)
+
+
+def runs(connection: psycopg.Connection, sql: str) -> bool:
+    with contextlib.suppress(psycopg.Error):
+        return bool(connection.execute(sql))
+    return False
+
+
+@open_bug("KB08: DROP SCHEMA ignores the database in its name")
+def test_KB08_a_schema_of_another_database_is_not_dropped_here(cluster: Cluster) -> None:
+    with connect(cluster) as db:
+        db.execute("CREATE SCHEMA marts")
+        db.execute("CREATE TABLE marts.lanes AS SELECT 1 AS id")
+        control(not runs(db, "DROP TABLE staging.marts.lanes"))
+        runs(db, "DROP SCHEMA staging.marts CASCADE")
+        assert runs(db, "SELECT id FROM marts.lanes")
+
+
+@open_bug("KB09: COPY .. TO writes a text that is the end marker with no quotes")
+def test_KB09_a_copy_out_and_in_again_keeps_a_text_that_is_the_end_marker(cluster: Cluster) -> None:
+    def copied(table: str, text: str) -> list:
+        with connect(cluster) as db:
+            db.execute(f"CREATE TABLE {table} (x TEXT)")
+            with db.cursor().copy(f"COPY (SELECT '{text}' AS x) TO STDOUT (FORMAT csv)") as out:
+                data = b"".join(out)
+            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv)") as back:
+                back.write(data)
+        return cluster.sql(f"SELECT x FROM {table}")
+
+    control(copied("other_text", "\\d") == [["\\d"]])
+    assert copied("end_marker", "\\.") == [["\\."]]
+
+
+@open_bug("KB10: a table's WITH (..) is ignored")
+def test_KB10_no_other_version_is_read_in_the_place_of_one_that_is_named(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE versioned AS SELECT 1 AS id")
+    version = cluster.last("SELECT id FROM versioned")["snapshot"]
+    cluster.sql("INSERT INTO versioned VALUES (2)")
+    control(ids(cluster, f"versioned AT (VERSION => {version})") == [1])
+    with contextlib.suppress(Refused):
+        assert ids(cluster, f"versioned WITH (VERSION = {version})") == [1]
+
+
+@open_bug("KB11: a commit does not look whether its new table's schema is still there")
+def test_KB11_a_table_that_is_committed_can_be_read(cluster: Cluster) -> None:
+    def is_read_or_refused(schema: str, meanwhile: str) -> bool:
+        with connect(cluster) as db, connect(cluster) as other:
+            db.execute(f"CREATE SCHEMA {schema}")
+            db.execute("BEGIN")
+            db.execute(f"CREATE TABLE {schema}.t AS SELECT 1 AS id")
+            runs(other, meanwhile)
+            return not runs(db, "COMMIT") or runs(db, f"SELECT id FROM {schema}.t")
+
+    control(is_read_or_refused("kept", "SELECT 1"))
+    assert is_read_or_refused("dropped", "DROP SCHEMA dropped")
+
+
+@open_bug("KB12: a first load into public.t makes a table that SQL's public.t does not find")
+def test_KB12_a_load_is_found_under_the_name_that_it_was_given(cluster: Cluster) -> None:
+    def is_found_or_refused(table: str) -> bool:
+        done = cluster.run("load", table, "-", input="id\n1\n", check=False)
+        return done.returncode != 0 or is_answered(cluster, f"SELECT id FROM {table}", cluster.token)
+
+    cluster.sql("CREATE SCHEMA eu")
+    control(is_found_or_refused("eu.sales"))
+    assert is_found_or_refused("public.sales")
+
+
+@open_bug("KB13: Python's frames and parameters lose that a time is an instant")
+@pytest.mark.parametrize("way", ["frame", "parameter"])
+def test_KB13_an_instant_that_passes_through_python_keeps_its_day(cluster: Cluster, way: str) -> None:
+    client, original, copy = ballpark.Client(cluster.urls, cluster.token), f"before_{way}", f"after_{way}"
+    cluster.sql(f"CREATE TABLE {original} AS SELECT TIMESTAMPTZ '2026-03-01 20:00:00+00' AS z")
+    if way == "frame":
+        client.load(copy, client.query(f"SELECT z FROM {original}").exact().to_arrow())
+    else:
+        instant = datetime.datetime(2026, 3, 1, 20, tzinfo=datetime.timezone.utc)
+        client.query(f"CREATE TABLE {copy} AS SELECT $1 AS z", [instant]).exact()
+    with connect(cluster) as db:
+        db.execute("SET TimeZone = 'Asia/Tokyo'")
+        control(db.execute(f"SELECT z::DATE FROM {original}").fetchall() == [(datetime.date(2026, 3, 2),)])
+        assert db.execute(f"SELECT z::DATE FROM {copy}").fetchall() == [(datetime.date(2026, 3, 2),)]
+
+
+@open_bug("KB14: DISCARD ALL runs in a transaction, and ROLLBACK does not bring the temporary tables back")
+def test_KB14_a_rollback_leaves_a_temporary_table_over_its_shared_namesake(cluster: Cluster) -> None:
+    def shared_rows(table: str, taken_back: str) -> list[int]:
+        with connect(cluster) as db:
+            db.execute(f"CREATE TABLE {table} AS SELECT 1 AS id")
+            db.execute(f"CREATE TEMP TABLE {table} AS SELECT 2 AS id")
+            for sql in ("BEGIN", taken_back, "ROLLBACK", f"DELETE FROM {table}"):
+                runs(db, sql)
+        return ids(cluster, table)
+
+    control(shared_rows("after_a_reset", "RESET ALL") == [1])
+    assert shared_rows("after_a_discard", "DISCARD ALL") == [1]
+
+
+@open_bug("KB15: a grant of CREATE on public succeeds, and gives nothing")
+def test_KB15_create_on_public_is_given_or_refused(cluster: Cluster) -> None:
+    with connect(cluster) as admin, connect(cluster, cluster.tokens["reader"]) as reader:
+
+        def is_given_or_refused(schema: str) -> bool:
+            is_granted = runs(admin, f"GRANT CREATE ON SCHEMA {schema} TO reader")
+            return not is_granted or runs(reader, f"CREATE TABLE {schema}.own AS SELECT 1 AS id")
+
+        admin.execute("CREATE SCHEMA sandbox")
+        control(is_given_or_refused("sandbox") and ids(cluster, "sandbox.own") == [1])
+        assert is_given_or_refused("public")
