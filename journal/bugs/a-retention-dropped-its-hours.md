@@ -10,4 +10,6 @@
 
 **Test.** tests/defects/test_overtaken_sources.py, `KA02`.
 
-**Open.**
+**Fix.** `Rule::limit` rounds the interval up to whole days, so a day is kept if any of it is within the retention.
+
+**Cost.** Such a retention keeps up to a day more than it did.

@@ -10,4 +10,6 @@
 
 **Test.** tests/defects/test_read_twice.py, `KA07`.
 
-**Open.**
+**Fix.** An `ASOF JOIN` counts as a step that breaks ties, like a window or a `LIMIT`. So it is run once, and never copied.
+
+**Cost.** A query that needed two readings of it for its estimates has none, and a CTE over it is stored while it is used. Neither was timed.

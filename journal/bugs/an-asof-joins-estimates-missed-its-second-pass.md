@@ -10,4 +10,9 @@
 
 **Test.** tests/defects/test_read_twice.py, `KA08`.
 
-**Open.**
+**Fix.** A query has no estimates if it takes a second pass and aggregates rows that were picked among ties: `aggregates_picked_rows`, in `plan/paths`. That mends KA10 and KA11 too.
+Breaking ties alike on both paths would keep the estimates, but needs an order of whole rows, which neither path reads.
+
+**Cost.** Such queries lose their estimates even where no times tie.
+
+**Left.** A query that begins again on the exact-only path, as for want of memory, may still break ties otherwise than its estimates did. Its notice says that it began again.

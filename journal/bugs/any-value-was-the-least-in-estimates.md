@@ -10,4 +10,4 @@
 
 **Test.** tests/defects/test_read_twice.py, `KA10`.
 
-**Open.**
+**Fix.** [That of KA08](an-asof-joins-estimates-missed-its-second-pass.md).

@@ -10,4 +10,4 @@
 
 **Test.** tests/defects/test_read_twice.py, `KA11`.
 
-**Open.**
+**Fix.** [That of KA08](an-asof-joins-estimates-missed-its-second-pass.md). That two `arg_max` of one order may come from different tied rows is unchanged.

@@ -170,7 +170,6 @@ def test_KB03_a_session_ends_with_its_group_whatever_the_renewal_is_like(
     assert loses_the_table("bo", **({"email": "bo.lee@example.com"} if renewal == "new_address" else {}))
 
 
-@open_bug("KB04: the limit is stored for the name in lower case, which is nobody's group")
 def test_KB04_a_limit_on_a_group_with_capitals_holds_or_is_refused(cluster: Cluster) -> None:
     def is_shut_out_or_refused(user: str, group: str) -> bool:
         token = cluster.run(

@@ -26,7 +26,6 @@ def test_KA01_an_upsert_that_reads_its_own_table_loses_no_update(cluster):
     assert total_after(f"INSERT INTO totals {source} ON CONFLICT (id) DO UPDATE SET n = excluded.n") == (40, 40)
 
 
-@pytest.mark.xfail(reason="KA02: a retention's hours are cut down to whole days")
 def test_KA02_a_retention_in_hours_keeps_every_row_within_it(cluster):
     def rows_kept(hours):
         table, at = f"hours_{hours}", "TIMESTAMP '2025-03-31' - INTERVAL '1 hour' * i AS at"

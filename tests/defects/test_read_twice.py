@@ -32,7 +32,6 @@ def assert_estimates_hold(cluster, sql):
             assert holds({"low": cell["low"] - width, "high": cell["high"] + width}, last["rows"][0][0]), last["rows"]
 
 
-@pytest.mark.xfail(reason="KA07: each reading of an ASOF JOIN breaks ties by the columns that it needs")
 @pytest.mark.parametrize(
     "difference",
     [
@@ -46,7 +45,6 @@ def test_KA07_an_asof_join_has_the_same_rows_wherever_it_is_read(cluster, differ
     assert cluster.sql(difference.format(priced("tied"))) == [[0]]
 
 
-@pytest.mark.xfail(reason="KA08: the second pass breaks an ASOF JOIN's ties otherwise than the estimates did")
 def test_KA08_the_estimates_of_an_asof_join_hold_its_exact_answer(cluster):
     for rates in ["untied", "tied"]:
         assert_estimates_hold(cluster, f"SELECT SUM(rate), arg_max(rate_id, f) FROM ({priced(rates)})")
@@ -60,7 +58,6 @@ def test_KA09_a_total_of_floats_is_the_same_wherever_its_cte_is_used(cluster):
         assert [cluster.sql(sql, max_step=0.2) for _ in range(40)] == [[[1]]] * 40
 
 
-@pytest.mark.xfail(reason="KA10: ANY_VALUE of a shard key is its least value in estimates, and another in the end")
 @pytest.mark.parametrize("aggregates", ["MEDIAN(x)", "AVG(x), STDDEV(f)"])
 def test_KA10_estimates_over_any_value_hold_the_exact_answer(cluster, aggregates):
     for pick in ["MIN", "ANY_VALUE"]:
@@ -68,7 +65,6 @@ def test_KA10_estimates_over_any_value_hold_the_exact_answer(cluster, aggregates
         assert_estimates_hold(cluster, f"SELECT {aggregates} FROM ({keys})")
 
 
-@pytest.mark.xfail(reason="KA11: the second pass takes other tied rows for a key's first than the estimates did")
 @pytest.mark.parametrize(
     "firsts",
     [

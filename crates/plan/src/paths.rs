@@ -1,7 +1,7 @@
 //! A typed query takes one of two paths: online, with estimates, or exact only.
 
 use ballpark_error::{Code, Result};
-use ballpark_sql::{Planned, Typed, dialect};
+use ballpark_sql::{Planned, Typed, dialect, obstacle, once};
 use datafusion::logical_expr::LogicalPlan;
 
 use crate::{Avoided, ExactPlan, OnlinePlan, online, values};
@@ -14,6 +14,10 @@ pub fn online(query: &Typed, avoided: &Avoided) -> Result<Planned<OnlinePlan>> {
     // If the partitions are no shard keys, it is the window that stands in the way.
     let by_first_rows = online::firsts::as_groups(&simplified).ok().flatten().and_then(|it| plan(&it).ok());
     match by_first_rows.map_or_else(|| plan(&simplified), Ok) {
+        Ok((_, Some(_))) if once::has(&simplified, aggregates_picked_rows) => Ok(obstacle(
+            "its exact answer takes a second reading, which could break ties otherwise than the estimates did; \
+             ask for percentiles, variances and first values in a query of their own",
+        )),
         Ok((mut plan, why)) => {
             plan.second_pass =
                 why.map(|why| exact(query, why)?.widened(query.snapshot, avoided)).transpose()?;
@@ -25,6 +29,10 @@ pub fn online(query: &Typed, avoided: &Avoided) -> Result<Planned<OnlinePlan>> {
         }
         Err(obstacle) => Ok(Err(obstacle)),
     }
+}
+
+fn aggregates_picked_rows(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::Aggregate(it) if once::has(&it.input, once::breaks_ties))
 }
 
 pub fn exact(query: &Typed, reason: &str) -> Result<ExactPlan> {

@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Extension, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, SubqueryAlias,
-    UserDefinedLogicalNodeCore,
+    Aggregate, Expr, ExprSchemable, Extension, LogicalPlan, LogicalPlanBuilder, Projection, Subquery,
+    SubqueryAlias, UserDefinedLogicalNodeCore,
 };
 use datafusion::sql::sqlparser::ast::{Query, Statement, Visit, Visitor};
 
@@ -251,17 +252,30 @@ pub fn unsteady_steps(aggregation: &LogicalPlan) -> usize {
 }
 
 pub fn is_unsteady(step: &LogicalPlan) -> bool {
-    let depends_on_order = match step {
+    breaks_ties(step) || rounds_by_order(step) || is_volatile(step)
+}
+
+/// Whether another reading may pick other rows or values, which differ by far more than a last digit.
+pub fn breaks_ties(step: &LogicalPlan) -> bool {
+    match step {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
         LogicalPlan::Join(join) => asof::is_one(join),
-        LogicalPlan::Aggregate(it) => it.aggr_expr.iter().any(|call| {
-            let Expr::AggregateFunction(call) = call.clone().unalias() else { return false };
-            let is_float = |arg: &Expr| arg.get_type(it.input.schema()).is_ok_and(|of| of.is_floating());
-            // The last digit of a grand total picks no group, and a block may need its value first.
-            let rounds = !it.group_expr.is_empty() && call.params.args.iter().any(is_float);
-            ORDERED.contains(&call.func.name()) || rounds && !STEADY.contains(&call.func.name())
-        }),
+        LogicalPlan::Aggregate(it) => calls(it).any(|call| ORDERED.contains(&call.func.name())),
         _ => false,
-    };
-    depends_on_order || is_volatile(step)
+    }
+}
+
+fn rounds_by_order(step: &LogicalPlan) -> bool {
+    let LogicalPlan::Aggregate(it) = step else { return false };
+    let is_float = |arg: &Expr| arg.get_type(it.input.schema()).is_ok_and(|of| of.is_floating());
+    // The last digit of a grand total picks no group, and a block may need its value first.
+    !it.group_expr.is_empty()
+        && calls(it).any(|call| call.params.args.iter().any(is_float) && !STEADY.contains(&call.func.name()))
+}
+
+fn calls(aggregate: &Aggregate) -> impl Iterator<Item = AggregateFunction> {
+    aggregate.aggr_expr.iter().filter_map(|call| match call.clone().unalias() {
+        Expr::AggregateFunction(call) => Some(call),
+        _ => None,
+    })
 }
