@@ -55,6 +55,8 @@ class Loaded:
     snapshot: int
     #: A load with this id had been acknowledged before, so nothing was added.
     repeated: bool
+    #: The table has since been emptied, or restored to a version without those rows. Another id loads them again.
+    taken_out: bool = False
 
 
 class Client:

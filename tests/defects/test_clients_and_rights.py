@@ -124,7 +124,6 @@ def test_JC04_an_insert_that_is_sent_again_under_its_id_is_acknowledged(up, rows
     assert cluster.sql("SELECT id FROM bookings ORDER BY 1") == [[1], [2]]
 
 
-@pytest.mark.xfail(reason="JC05")
 def test_JC05_a_time_of_describe_history_names_that_version_in_any_zone(up):
     cluster = up(ONE)
     run(

@@ -162,7 +162,6 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 """
 
 
-@pytest.mark.xfail(reason="JM03")
 def test_JM03_a_time_finds_its_version_though_a_later_change_went_through_a_slow_clock(up, tmp_path):
     cluster, library, switch = up("--workers 2 --coordinators 2"), tmp_path / "clock.so", tmp_path / "slow"
     subprocess.run(

@@ -79,7 +79,6 @@ def test_JU02_an_admins_copy_of_an_analysts_private_bid_is_not_open_to_all(up):
     assert attempt(cluster, "SELECT * FROM priced", bob) is None
 
 
-@pytest.mark.xfail(reason="JU03")
 @pytest.mark.parametrize("how", ["restore", "truncate"])
 def test_JU03_a_load_does_not_say_that_rows_are_in_a_table_that_lacks_them(up, how):
     cluster = up(ONE)

@@ -218,7 +218,6 @@ def answer(cluster, sql, **options):
         return cluster.sql(sql, **options)
 
 
-@pytest.mark.xfail(reason="JO01")
 def test_JO01_the_version_before_a_restore_is_copied_again_after_a_disk_is_lost(up):
     cluster = up("--workers 2 --copies 2 --partitions 2")
     cluster.load("t", "SELECT i AS id FROM range(1000) r(i)")
@@ -246,7 +245,6 @@ def test_JO02_a_restore_keeps_the_keys_that_had_been_deleted_by_its_version(up):
     assert cluster.sql("SELECT id FROM t") == [[1]]
 
 
-@pytest.mark.xfail(reason="JO03")
 def test_JO03_retiring_workers_that_are_paused_do_not_leave_with_the_last_copies_of_a_dropped_table(up):
     history = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--versions-seconds=86400"
     cluster, old = (
@@ -413,7 +411,6 @@ def test_JO12_one_backup_by_a_clock_that_is_behind_does_not_get_the_earlier_vers
     cluster.run("restore", tmp_path / "backup", "customers", "--version", version)
 
 
-@pytest.mark.xfail(reason="JO13")
 def test_JO13_a_table_that_is_dropped_while_a_clock_is_behind_can_be_brought_back(up, tmp_path):
     cluster, (variables, switch) = up(SMALL), fault("CLOCK_BEHIND", tmp_path)
     restart(cluster, "coordinator-0", variables)
@@ -451,7 +448,6 @@ def test_JO14_a_load_outlives_one_of_two_zones_though_the_other_was_slow(up, tmp
     assert {id for [id] in eventually(lambda: answer(cluster, "SELECT id FROM t"))} >= {0, *acknowledged}
 
 
-@pytest.mark.xfail(reason="JO15")
 def test_JO15_earlier_versions_are_spread_over_the_zones_like_any_rows(up):
     cluster = up("--workers 6 --zones 2 --copies 2 --partitions 2")
     lost, away = zones_of(cluster)
@@ -546,7 +542,6 @@ def test_JO19_a_schema_that_was_closed_is_restored_closed(up, tmp_path, how):
     assert not can_read(other, "hr.bonus", issue(other, "bob", "analysts"))
 
 
-@pytest.mark.xfail(reason="JO20")
 def test_JO20_a_restore_does_not_bring_back_the_retention_of_a_table_that_was_replaced(up):
     cluster = up(SMALL)
     cluster.load("visits", "SELECT DATE '2026-01-01' + i::INTEGER AS day FROM range(100) r(i)", "--time-column day")
@@ -563,7 +558,6 @@ def test_JO20_a_restore_does_not_bring_back_the_retention_of_a_table_that_was_re
     cluster.check("SELECT COUNT(*) FROM visits")
 
 
-@pytest.mark.xfail(reason="JO21")
 def test_JO21_a_load_counts_once_after_its_undo_has_been_taken_back(up):
     cluster = up(SMALL)
     cluster.load("t", "SELECT 1 AS id")

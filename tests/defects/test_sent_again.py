@@ -96,7 +96,6 @@ def test_JK04_an_insert_that_is_sent_again_under_its_id_is_acknowledged(up, rows
     assert cluster.sql("SELECT n FROM log") == [[1]]
 
 
-@pytest.mark.xfail(reason="JK05", strict=False)
 @pytest.mark.parametrize("zone", ["Europe/Oslo", "America/Chicago", "UTC"], ids=["east", "west", "control"])
 def test_JK05_a_time_from_the_history_names_its_version_in_any_session(up, zone):
     cluster = up(SMALL)
@@ -109,7 +108,7 @@ def test_JK05_a_time_from_the_history_names_its_version_in_any_session(up, zone)
     assert found == [(100,)]
 
 
-@pytest.mark.xfail(reason="JK05")
+@pytest.mark.slow
 def test_JK05_a_restore_to_a_time_from_the_history_is_of_no_other_version(up):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE fees AS SELECT 100 AS fee")
@@ -122,7 +121,6 @@ def test_JK05_a_restore_to_a_time_from_the_history_is_of_no_other_version(up):
     assert cluster.sql("SELECT fee FROM fees") == [[110]]
 
 
-@pytest.mark.xfail(reason="JK06", strict=False)
 @pytest.mark.parametrize("case", ["lengthened", "ended", "control"])
 def test_JK06_a_restore_of_a_replaced_table_keeps_the_retention_that_is_in_force(up, case):
     cluster, count = up(SMALL), "SELECT COUNT(*) FROM days"

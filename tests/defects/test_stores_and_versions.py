@@ -236,7 +236,6 @@ def test_JP02_a_table_that_is_restored_as_private_is_private(up):
 # Earlier versions
 
 
-@pytest.mark.xfail(reason="JP03")
 def test_JP03_an_earlier_version_of_a_name_that_was_swapped_in_is_not_another_tables(up):
     cluster = up(SMALL)
     for table, is_built_by_then in [("control", False), ("rates", True)]:
@@ -271,7 +270,6 @@ def test_JP04_a_key_that_was_deleted_before_its_row_came_stays_deleted_after_a_r
         assert cluster.sql(f"SELECT id FROM {table}") == [[1]], table
 
 
-@pytest.mark.xfail(reason="JP05")
 def test_JP05_a_restore_does_not_bring_back_a_retention_that_was_ended(up):
     cluster = up(SMALL)
     for table, is_replaced in [("control", False), ("events", True)]:
@@ -287,7 +285,7 @@ def test_JP05_a_restore_does_not_bring_back_a_retention_that_was_ended(up):
         assert cluster.sql(count) == [[60]], cluster.sql(f"DESCRIBE {table}")
 
 
-@pytest.mark.xfail(reason="JP06")
+@pytest.mark.slow
 def test_JP06_a_time_from_the_history_names_its_version_in_any_time_zone(up):
     cluster = up(SMALL)
     url = urlparse(cluster.urls[0])

@@ -193,7 +193,6 @@ def test_JW12_a_replacement_by_the_clock_repeats_no_key(up):
         milliseconds = min(5000, int(milliseconds * (1.15 if done.returncode else 0.87)) + 1)
 
 
-@pytest.mark.xfail(reason="JW13")
 def test_JW13_a_time_does_not_mean_a_version_with_later_changes(up):
     cluster = up("--workers 3 --coordinators 2")
     cluster.sql("CREATE TABLE t AS SELECT 0 AS id, 100 AS fee")
@@ -343,7 +342,6 @@ def let_retentions_pass(cluster):
         eventually(lambda: count(cluster, table) < 5)  # noqa: B023
 
 
-@pytest.mark.xfail(reason="JW16")
 def test_JW16_a_restore_does_not_bring_back_a_retention_that_was_ended(up):
     cluster = up("--workers 2")
     cluster.load("t", days(0, 100), "--time-column day")
@@ -357,7 +355,6 @@ def test_JW16_a_restore_does_not_bring_back_a_retention_that_was_ended(up):
     assert count(cluster) == 100
 
 
-@pytest.mark.xfail(reason="JW17")
 def test_JW17_the_time_that_is_listed_for_a_version_finds_it_in_any_zone(up):
     cluster = up("--workers 2")
     for statement in "CREATE TABLE t AS SELECT 1 AS x", "UPDATE t SET x = 2", "UPDATE t SET x = 3":
@@ -370,7 +367,6 @@ def test_JW17_the_time_that_is_listed_for_a_version_finds_it_in_any_zone(up):
             assert db.execute(f"SELECT x FROM t AT (TIMESTAMP => '{made}')").fetchall() == [(2,)]
 
 
-@pytest.mark.xfail(reason="JW18")
 def test_JW18_a_restore_takes_back_the_days_that_bridged_a_gap(up):
     cluster = up("--workers 2")
     cluster.load("t", f"{days(0, 100)} UNION ALL {days(140, 141)}", "--time-column day")
@@ -384,7 +380,6 @@ def test_JW18_a_restore_takes_back_the_days_that_bridged_a_gap(up):
     assert count(cluster) == 32
 
 
-@pytest.mark.xfail(reason="JW19")
 def test_JW19_an_answers_snapshot_does_not_name_another_table_after_a_swap(up):
     cluster = up("--workers 2")
     cluster.sql("CREATE TABLE t AS SELECT 100 AS fee")
@@ -423,7 +418,6 @@ def test_JW20_a_replacement_in_a_keyed_table_gets_through_beside_a_feed(up):
     assert cluster.sql("SELECT SUM(x) FROM t WHERE id < 100000") in ([[700000]], [["700000"]])
 
 
-@pytest.mark.xfail(reason="JW21")
 def test_JW21_a_restore_can_be_taken_back_after_disks_were_lost_and_repaired(up):
     cluster = up("--workers 4 --copies 2 --partitions 8 --layout fixed --coordinator-flag=--away-seconds=2")
     cluster.load("t", "SELECT i AS id, 0 AS x FROM range(10) z(i)", "--shard-key id")

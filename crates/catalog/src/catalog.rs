@@ -16,7 +16,7 @@ use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
 use crate::log::{Log, LogSize, Tail};
 use crate::mirror::forked;
-use crate::signature::Place;
+use crate::signature::{LARGE_BYTES, Place};
 use crate::{
     Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Neighbours, Receipt, Signer, Snapshot, Stamp, Standing,
     Swap, rules,
@@ -389,12 +389,12 @@ impl Catalog {
         }
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
         let history = self.follower.latest().await?;
-        let entry = history.next_entry(if self.stamps {
+        let mut entry = history.next_entry(if self.stamps {
             Change::Stamped(Stamp::now(), change.into())
         } else {
             change
         });
-        let (record, change) = (encode(&entry)?, entry.change.unstamped());
+        let mut record = encode(&entry)?;
         drop(history);
         // Whoever has the turn may be waiting for a confirmation, and so for the entries that come before one.
         let mut turn = if must_be_confirmed { Some(self.turn.lock().await) } else { None };
@@ -408,6 +408,14 @@ impl Catalog {
                 self.standing().until_confirmed().await?;
             }
             let history = self.follower.known();
+            // It may have waited, and its time must come after that of every entry which it follows.
+            if let Change::Stamped(stamp, _) = &mut entry.change
+                && (record.len() <= LARGE_BYTES || !stamp.is_recent())
+            {
+                *stamp = Stamp::now();
+                record = encode(&entry)?;
+            }
+            let change = entry.change.unstamped();
             if history.precedence.holds_back(change, history.latest()) {
                 drop((history, turn));
                 while self.follower.latest().await?.precedence.holds_back(change, &self.known()) {

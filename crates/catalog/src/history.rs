@@ -13,16 +13,18 @@ use std::time::{Duration, Instant};
 use ballpark_error::{Code, Error, Result};
 use ballpark_storage::SegmentId;
 use imbl::{HashMap, OrdMap, Vector};
+use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
 use crate::mirror::Lineage;
+use crate::past::Descent;
 use crate::precedence::Precedence;
 use crate::{
-    Change, Definition, MaskMerge, Projection, ProjectionChange, QUERY_HISTORY, Replacement, Revision,
-    SchemaChange, Snapshot, Stored, Swap, Table, tombstones_owner,
+    Change, Definition, KeptFile, MaskMerge, Projection, ProjectionChange, QUERY_HISTORY, Replacement,
+    Revert, Revision, SchemaChange, Snapshot, Stored, Swap, Table, Write, tombstones_owner,
 };
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
@@ -84,6 +86,9 @@ pub(crate) struct Lasting {
     /// Checkpoints of earlier releases end before this, and those releases read no further.
     #[serde(deserialize_with = "if_present")]
     former: OrdMap<(u64, u64), Definition>,
+    /// A checkpoint stores this at its end, since format 18 lacks it.
+    #[serde(skip)]
+    descent: Descent,
 }
 
 pub(crate) fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
@@ -104,6 +109,32 @@ fn awaiting(load_id: &str) -> u64 {
 }
 
 impl Lasting {
+    /// With whether its rows have been taken out.
+    fn receipt(&self, table_id: u64, id: u128) -> Option<(Receipt, bool)> {
+        self.descent.receipt(table_id, id, self.receipts.get(&(table_id, id)).copied())
+    }
+
+    /// The same of all a table's ids.
+    fn receipts_of(&self, table_id: u64) -> impl Iterator<Item = (u128, (Receipt, bool))> {
+        let listed = self.receipts.range((table_id, 0)..=(table_id, u128::MAX)).map(|(key, _)| key.1);
+        let ids = listed.merge(self.descent.ids(table_id)).dedup();
+        ids.filter_map(move |id| Some((id, self.receipt(table_id, id)?)))
+    }
+
+    /// The table gets the id `version`. All its ids stay used, and so do those of a table whose place it takes.
+    fn revert(&mut self, revert: &Revert, before: &Snapshot, version: u64) {
+        // A new field must say here what becomes of it.
+        let Self { cluster: _, secret: _, lineage: _, receipts: _, former: _, descent: _ } = self;
+        self.hand_over(revert.to.table_id, version);
+        self.descent.hand_over(revert.to.table_id, version);
+        self.descent.cut(version, version, revert.back_to(before));
+        if let Some(replaced) = revert.replaces.filter(|id| *id != revert.to.table_id) {
+            for (id, (receipt, _)) in self.clone().receipts_of(replaced) {
+                self.descent.inherit(version, id, receipt);
+            }
+        }
+    }
+
     fn hand_over(&mut self, from: u64, to: u64) {
         for (&(_, id), &receipt) in self.receipts.clone().range((from, 0)..=(from, u128::MAX)) {
             self.receipts.remove(&(from, id));
@@ -213,8 +244,18 @@ impl History {
         self.departed.contains_key(id) || self.latest().segment(*id).is_some()
     }
 
+    /// All the files that no table lists, and that an undo, a resumed query, an earlier version or an UNDROP may need. Repair,
+    /// retirement and the status go by this one list. Projections are left out, since nothing brings those back.
+    pub fn kept_files(&self) -> impl Iterator<Item = KeptFile<'_>> {
+        let past = self.latest().past.files();
+        let others = self.departed(|id| !past.contains_key(id));
+        let others =
+            others.map(|(stored, table, last_listed)| KeptFile { stored, table: &table.name, last_listed });
+        others.collect_vec().into_iter().chain(past.into_values())
+    }
+
     /// The segments and mask files that have left a table which still exists. Each is with that table, and the last version before it left.
-    pub fn departed(
+    pub(crate) fn departed(
         &self,
         is_wanted: impl Fn(&SegmentId) -> bool,
     ) -> impl Iterator<Item = (&Arc<Stored>, &Table, u64)> {
@@ -355,7 +396,13 @@ impl History {
     }
 
     pub(crate) fn receipt_in(&self, table_id: u64, load_id: &str) -> Option<Receipt> {
-        self.lasting.receipts.get(&(table_id, xxh3_128(load_id.as_bytes()))).copied()
+        Some(self.lasting.receipt(table_id, xxh3_128(load_id.as_bytes()))?.0)
+    }
+
+    /// Whether the table has had this load, and has since been emptied, or restored to a version without it.
+    pub fn is_taken_out(&self, table: &str, load_id: &str) -> bool {
+        let receipt = |table: &Arc<Table>| self.lasting.receipt(table.id, xxh3_128(load_id.as_bytes()));
+        self.latest().tables.get(table).and_then(receipt).is_some_and(|(_, is_out)| is_out)
     }
 
     /// Those of the query history outlast its table, or a copy of a file that turns up late would bring dropped rows back.
@@ -381,9 +428,9 @@ impl History {
 
     /// Of a table's loads, each with what the table then was, if its columns have been changed since.
     pub fn receipts_of(&self, table_id: u64) -> impl Iterator<Item = (RestoredReceipt, Option<&Definition>)> {
-        self.lasting.receipts.range((table_id, 0)..=(table_id, u128::MAX)).map(move |(&(_, id), receipt)| {
-            let Receipt { rows, digest, .. } = *receipt;
-            (RestoredReceipt { id, rows, digest }, self.lasting.as_loaded(table_id, receipt))
+        self.lasting.receipts_of(table_id).map(move |(id, (receipt, _))| {
+            let Receipt { rows, digest, .. } = receipt;
+            (RestoredReceipt { id, rows, digest }, self.lasting.as_loaded(table_id, &receipt))
         })
     }
 
@@ -396,18 +443,22 @@ impl History {
         };
         for (version, bytes) in &tail.entries {
             if *version == history.latest().version + 1 {
-                history.push(decode(bytes)?);
+                history.push(decode(bytes)?, format_of(bytes));
             }
         }
         history.forget_before(tail.oldest);
         Ok(history)
     }
 
-    fn push(&mut self, entry: Entry) {
-        let (stamp, change) = match entry.change {
+    /// An entry means what it did in the `format` that it was written in.
+    fn push(&mut self, entry: Entry, format: u32) {
+        let (stamp, mut change) = match entry.change {
             Change::Stamped(stamp, change) => (Some(stamp), *change),
             unstamped => (None, unstamped),
         };
+        if let Change::Revert(revert) = &mut change {
+            revert.is_of_format_18 = format == 18;
+        }
         let entry = Entry { change: change.updated(), ..entry };
         let before = self.latest().clone();
         let version = before.version + 1;
@@ -418,7 +469,7 @@ impl History {
         let next = Arc::new(Snapshot { version, ..Snapshot::clone(&before) });
         let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(next) };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
-        Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp);
+        Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp, format);
         if entry.change.parts().iter().any(may_end_a_table)
             || made.snapshot.tables.len() < before.tables.len()
             || made.snapshot.past.tables() < before.past.tables()
@@ -466,7 +517,13 @@ impl History {
                 self.departed.extend(segments.map(|stored| (stored.info.id, last)));
             }
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
-                self.lasting.receipts.remove(&(correction.table_id, xxh3_128(id.as_bytes())));
+                let (table_id, id) = (correction.table_id, xxh3_128(id.as_bytes()));
+                if let Some(load) = self.lasting.receipts.remove(&(table_id, id)) {
+                    self.lasting.descent.undo(table_id, id, load, *version);
+                }
+            }
+            Change::Write(write) if empties(write, &before) => {
+                self.lasting.descent.cut(write.table_id, *version, 0)
             }
             Change::Alter(it) if it.table.schema != it.becomes.schema => {
                 self.lasting.remember(it.table_id, *version, it.table.clone())
@@ -492,7 +549,7 @@ impl History {
             self.lasting.copy_receipts(former.id, FORMER_HISTORIES);
         }
         if let Change::Revert(revert) = change {
-            self.lasting.hand_over(revert.to.table_id, *version);
+            self.lasting.revert(revert, &before, *version);
         }
         let swap = Swap::in_change(change).map(Arc::new);
         self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, last)));
@@ -516,6 +573,7 @@ impl History {
             |id| id > now.version || now.past.of(id).is_some() || now.tables.values().any(|it| it.id == id);
         self.lasting.retain_former(|id, _| stays(id));
         self.lasting.retain_receipts(|id, _| stays(id));
+        self.lasting.descent.retain(|id, _| stays(id));
     }
 
     /// The table, the id and the receipt of the load that the next change makes, if it makes one.
@@ -603,6 +661,7 @@ impl History {
         let snapshot = self.at(version).filter(|_| version > self.oldest())?;
         let mut lasting = self.lasting.clone();
         lasting.retain_receipts(|_, receipt| receipt.version <= snapshot.version);
+        lasting.descent.retain(|_, version| version <= snapshot.version);
         // Those that were restored, ahead of their table, are filed under the version after the one that brought them.
         lasting.retain_former(|id, until| until - u64::from(id >= until) <= snapshot.version);
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
@@ -613,6 +672,14 @@ impl History {
 fn may_end_a_table(change: &Change) -> bool {
     use Change::{Correct, DropTable, Publish, ReplaceTable, Revert};
     matches!(change, Correct { .. } | DropTable { .. } | Publish(_) | ReplaceTable(_) | Revert(_))
+}
+
+/// Whether it is a statement or a replacement that leaves none of its table's rows. An upsert leaves their successors.
+fn empties(write: &Write, before: &Snapshot) -> bool {
+    let segments = before.tables.get(&write.table.name).map(|table| table.segments.len());
+    let is_statement = write.rewrite.as_ref().is_some_and(|record| !record.is_empty());
+    write.drops_tombstones
+        || is_statement && write.added.is_empty() && write.deletes() && segments == Some(write.dropped.len())
 }
 
 /// The files of the tombstones that a change has dropped.
@@ -686,7 +753,8 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
     let Snapshot { replicas, stashed_history, reckonings, people, access, past, .. } = snapshot;
     let since_18 = (snapshot.saved_masks(), &access.writers, snapshot.saved_zones(), &access.schemas);
-    compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past))
+    let since_19 = (past.notes(), &lasting.descent);
+    compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past, since_19))
 }
 
 /// A record whose value is in a zstd frame, as a checkpoint's is from format 18. Neighbouring segments have like statistics.
@@ -707,7 +775,7 @@ fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
     let (body, format) = (verified(record)?, format_of(record));
     let plain = (format >= 18).then(|| decompressed(body)).transpose()?;
     let mut rest = plain.as_deref().unwrap_or(body);
-    let (mut snapshot, lasting): (Snapshot, _) = take(&mut rest)?;
+    let (mut snapshot, mut lasting): (Snapshot, Lasting) = take(&mut rest)?;
     if format >= 15 {
         (snapshot.replicas, snapshot.stashed_history) = take(&mut rest)?;
     }
@@ -725,6 +793,10 @@ fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
     }
     if format >= 18 && !rest.is_empty() {
         snapshot.restore_past(take(&mut rest)?);
+    }
+    if format >= 19 {
+        snapshot.past.restore_notes(take(&mut rest)?);
+        lasting.descent = take(&mut rest)?;
     }
     Ok((snapshot, lasting))
 }

@@ -81,8 +81,9 @@ pub use names::{
 pub use neighbours::Neighbours;
 pub use partition::SegmentList;
 pub use past::{
-    Action, Allowance, Event, Forgetting, Moment, Past, Revert, RevertedTable, Stamp, TableVersion, Timeline,
-    is_earlier_version, on_behalf_of, without_version,
+    Action, Allowance, Belongings, Event, Forgetting, KeptFile, Moment, Past, Reading, Revert, RevertedTable,
+    Stamp, TableVersion, Timeline, agree_on_time, agreed_time, is_earlier_version, on_behalf_of,
+    without_version,
 };
 pub use people::{Digest, People, PeopleChange, SignIn};
 pub use privileges::{Grants, Privilege, WriteGrant, Writers};

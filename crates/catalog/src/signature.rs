@@ -11,7 +11,7 @@ use crate::history::{record_of, verified};
 
 const SIGNATURE_BYTES: usize = 32;
 /// A large entry is dear to store again each time that it loses a race, so its signature serves for a run of versions.
-const LARGE_BYTES: usize = 64 << 10;
+pub(crate) const LARGE_BYTES: usize = 64 << 10;
 const RUN: u64 = 16;
 
 /// Holds a key that only coordinators have.

@@ -143,6 +143,7 @@ impl Coordinator {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             failed = self.work() => failed,
             () = meter.keep_sampling() => Ok(()),
+            () = self.metastore.keep_comparing_clocks() => Ok(()),
         };
         if let Err(error) = self.history_log.write() {
             tracing::warn!(%error, "the last of the history of queries is lost");

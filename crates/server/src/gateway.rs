@@ -205,7 +205,7 @@ impl Gateway {
             (audit.of(self.coordinator.unless_cut_off(loading, advice)).await, &caller.name);
         audit.entry.rows_read = outcome.as_ref().ok().map(|loaded| loaded.rows);
         match &outcome {
-            Ok(loaded @ Loaded { rows, snapshot, repeated }) => {
+            Ok(loaded @ Loaded { rows, snapshot, repeated, .. }) => {
                 self.metrics.loaded(loaded, began.elapsed());
                 tracing::info!(caller, table, rows, snapshot, repeated, "load acknowledged");
             }

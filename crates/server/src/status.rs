@@ -2,10 +2,10 @@
 //! a node, and without the catalog it says so and describes the last snapshot that it knew.
 
 use std::collections::{HashMap, HashSet};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::temporal_conversions::date32_to_datetime;
-use ballpark_catalog::{Event, LogSize, Snapshot, Table, Timeline, count_zones};
+use ballpark_catalog::{Event, LogSize, Snapshot, Table, Timeline, agreed_time, count_zones};
 use ballpark_cluster::{
     Caller, Coordinator, Health, LayoutStatus, RunningQuery, UpkeepStatus, Usage, layouts,
 };
@@ -34,6 +34,8 @@ pub struct Status {
     /// Of one copy of the files that only the earlier versions of tables have.
     #[serde(default)]
     pub earlier_versions_bytes: u64,
+    /// Whether the figures of `upkeep` go by the files that each worker has had since its last start.
+    pub is_surveyed: bool,
     /// What the leader of upkeep has seen on the disks. `None` while no leader answers.
     pub upkeep: Option<UpkeepStatus>,
     /// Those that the caller may see, on every coordinator.
@@ -103,7 +105,7 @@ pub struct Reach {
 
 impl Versions {
     fn of(timeline: &Timeline) -> Self {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = agreed_time(SystemTime::now()).duration_since(UNIX_EPOCH).unwrap_or_default();
         let reach = |made: &Event| Reach {
             version: made.version,
             seconds_ago: now.saturating_sub(made.stamp.time).as_secs(),
@@ -184,8 +186,12 @@ impl Status {
             answer.is_none_or(|it| it.health.as_ref().is_some_and(Health::gives_copies))
         };
         let up = workers.iter().filter(gives_copies).map(|worker| worker.name.as_str()).collect();
+        let upkeep = upkeep.ok().flatten();
         Self {
-            earlier_versions_bytes: snapshot.past.files().values().map(|(file, _)| file.info.bytes).sum(),
+            is_surveyed: upkeep
+                .as_ref()
+                .is_some_and(|it| snapshot.workers.values().all(|worker| worker.joined <= it.surveyed)),
+            earlier_versions_bytes: snapshot.past.files().values().map(|it| it.stored.info.bytes).sum(),
             snapshot: snapshot.version,
             catalog_answers: latest.is_some(),
             catalog_size,
@@ -203,7 +209,7 @@ impl Status {
                 .map(|table| TableStatus::new(table, &snapshot, &up, copies))
                 .collect(),
             workers,
-            upkeep: upkeep.ok().flatten(),
+            upkeep,
             queries,
         }
     }

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use ballpark_catalog::{Moment, PUBLIC_SCHEMA, Snapshot};
+use ballpark_catalog::{Moment, PUBLIC_SCHEMA, Snapshot, agreed_time};
 use ballpark_error::{Code, Error, Result};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{self, LogicalPlan};
@@ -114,7 +114,7 @@ pub(crate) fn settle(table: &mut TableFactor, snapshot: &Snapshot) -> Result<()>
 /// What a constant expression stands for.
 pub fn moment(is_time: bool, value: &Expr, snapshot: &Snapshot) -> Result<Moment> {
     let (clock, mut value) = (snapshot.clock(), value.clone());
-    let now = clock.now.or(clock.asked).unwrap_or_else(SystemTime::now);
+    let now = agreed_time(clock.now.or(clock.asked).unwrap_or_else(SystemTime::now));
     parse::make_printable(&mut value);
     let sql = match is_time {
         true => format!("SELECT CAST(({value}) AS TIMESTAMPTZ)"),

@@ -175,7 +175,7 @@ fn summary(status: &Status) -> Vec<String> {
     lines
 }
 
-fn repair(Status { tables, workers, upkeep, .. }: &Status) -> String {
+fn repair(Status { tables, workers, upkeep, is_surveyed, .. }: &Status) -> String {
     let short = tables.iter().map(|table| table.short_of_copies as u64).sum::<u64>();
     let warning = match upkeep {
         None => "No coordinator leads repair just now.".into(),
@@ -183,6 +183,11 @@ fn repair(Status { tables, workers, upkeep, .. }: &Status) -> String {
             format!("Repair has copied {}, and has {} left.", HumanBytes(*bytes_copied), HumanBytes(*left))
         }
         Some(upkeep) => match short.max(upkeep.short_segments) {
+            0 if !is_surveyed => "A worker has just started, and its files are being looked at.".into(),
+            0 if upkeep.lost_earlier_files > 0 => format!(
+                "The tables' segments have all their copies, but no worker has {} files of earlier versions or dropped tables.",
+                upkeep.lost_earlier_files
+            ),
             0 => return style("Every segment has all its copies.").green().to_string(),
             short if upkeep.unreachable_segments > 0 && workers.iter().all(|worker| worker.up) => {
                 let lost = upkeep.unreachable_segments;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ballpark_error::{Code, Error, Result};
 
 use super::{Action, Event, Timeline};
-use crate::{Snapshot, Table, is_personal_to};
+use crate::{Snapshot, Table, is_personal_to, personal_schema_of};
 
 const MARK: &str = " (as of version ";
 
@@ -74,8 +74,20 @@ impl Timeline {
         later.filter_map(|it| it.delta.definition()).next().map_or(&self.name, |it| &it.name)
     }
 
-    fn has_only_been_called(&self, name: &str) -> bool {
-        self.earlier.iter().filter_map(|it| it.delta.definition()).all(|it| it.name == name)
+    fn names(&self) -> impl Iterator<Item = &str> {
+        let earlier = self.earlier.iter().filter_map(|it| it.delta.definition());
+        std::iter::once(&*self.name).chain(earlier.map(|it| &*it.name))
+    }
+
+    pub(super) fn has_been_called(&self, name: &str) -> bool {
+        self.names().any(|it| it == name)
+    }
+
+    /// Whether a version seems to come before this moment, and an older one after it. Only a wrong clock does that.
+    fn is_in_doubt(&self, moment: Moment) -> bool {
+        let kept = self.earlier.iter().flat_map(|it| [&it.made, &it.ended]).chain([&self.last]);
+        let mut later = kept.skip_while(|event| moment.follows(event));
+        matches!(moment, Moment::Time(_)) && later.any(|event| moment.follows(event))
     }
 
     /// The version that this entry made, under this id.
@@ -96,27 +108,60 @@ impl Timeline {
 
 impl Snapshot {
     /// The tables that this name may have meant and that the viewer may see, with their ids: the one that bears it, and then
-    /// those that were dropped, the latest first.
-    pub fn timelines_of(&self, name: &str) -> Result<Vec<(u64, &Timeline)>> {
+    /// those that were dropped or renamed, the latest first.
+    fn timelines_of(&self, name: &str) -> Result<Vec<(u64, &Timeline)>> {
         self.require_read(name)?;
         if self.views.contains_key(name) {
             let message = format!("{name} is a view, and has no versions; ask for those of its tables");
             return Err(Error::user(Code::Unsupported, message));
         }
         let present = self.tables.get(name).and_then(|table| Some((table.id, self.past.of(table.id)?)));
-        let bore_it = |it: &Timeline| {
-            *it.name == *name
-                || it.earlier.iter().filter_map(|it| it.delta.definition()).any(|it| it.name == name)
+        let is_seen = |it: &Timeline| match it.is_dropped() {
+            true => self.may_see_dropped(it, name),
+            false => self.have_same_readers(name, &it.name),
         };
-        let dropped = self.past.timelines.iter().filter(|(_, it)| it.is_dropped() && bore_it(it));
-        let seen = dropped.filter(|(_, it)| self.may_see_dropped(it, name));
-        let mut dropped = Vec::from_iter(seen.map(|(id, it)| (*id, it)));
-        dropped.sort_by_key(|(_, it)| std::cmp::Reverse(it.last.version));
-        if present.is_none() && dropped.is_empty() {
+        let mut former = Vec::from_iter(self.former_bearers(name).filter(|(_, it)| is_seen(it)));
+        former.sort_by_key(|(_, it)| std::cmp::Reverse(it.last.version));
+        if present.is_none() && former.is_empty() {
             self.table(name)?;
             return Err(Error::user(Code::Unsupported, format!("no versions of {name} are kept")));
         }
-        Ok(present.into_iter().chain(dropped).collect())
+        Ok(present.into_iter().chain(former).collect())
+    }
+
+    fn former_bearers(&self, name: &str) -> impl Iterator<Item = (u64, &Timeline)> {
+        let all = self.past.timelines.iter().map(|(id, it)| (*id, it));
+        all.filter(move |(_, it)| (it.is_dropped() || *it.name != *name) && it.has_been_called(name))
+    }
+
+    /// All that follows from a query's grants goes by the name that it gives, so only then may one name stand for another.
+    fn have_same_readers(&self, name: &str, other: &str) -> bool {
+        let access = self.latest_access();
+        personal_schema_of(name) == personal_schema_of(other)
+            && access.readers_of(name) == access.readers_of(other)
+    }
+
+    /// Whether a table goes by its present name at the times when it had another, since that name has meant no other.
+    fn is_only_bearer(&self, name: &str, timeline: &Timeline) -> bool {
+        !timeline.is_dropped()
+            && *timeline.name == *name
+            && !timeline.notes.has_used_name
+            && self.former_bearers(name).next().is_none()
+    }
+
+    /// The changes that made the versions which this name finds, and any that dropped its table. The newest comes first.
+    pub fn history_of(&self, name: &str) -> Result<Vec<&Event>> {
+        let mut events = Vec::new();
+        for (_, timeline) in self.timelines_of(name)? {
+            let is_all = self.is_only_bearer(name, timeline) || timeline.names().all(|it| it == name);
+            let had_name =
+                |it: &&Event| timeline.name_at(it.version - u64::from(it.action == Action::Drop)) == name;
+            events.extend(timeline.events().filter(|it| is_all || had_name(it)));
+        }
+        // A table that is replaced is dropped in the same entry.
+        events.sort_by_key(|event| (std::cmp::Reverse(event.version), event.action == Action::Drop));
+        events.dedup_by_key(|event| event.version);
+        Ok(events)
     }
 
     /// `name` is one that it has had.
@@ -127,7 +172,7 @@ impl Snapshot {
             && [name, &timeline.name].iter().all(|it| viewer.require_read(self.latest_access(), it).is_ok())
     }
 
-    /// The version that the table of this name had then. If that table is younger, it is of the one that then had the name.
+    /// The version that this name then meant. A table that has been renamed is also found by its new name, if no other has had that.
     pub fn version_at(&self, name: &str, moment: Moment) -> Result<TableVersion> {
         if let Moment::Version(version) = moment
             && version > self.version
@@ -135,12 +180,19 @@ impl Snapshot {
             let message = format!("there is no version {version} yet; the newest is {}", self.version);
             return Err(Error::user(Code::BadRequest, message));
         }
-        let mut nearest = None;
-        for (table_id, timeline) in self.timelines_of(name)? {
-            // A dropped table that has had several names may have had another one then.
-            let is_meant = !timeline.is_dropped() || timeline.has_only_been_called(name);
+        let (timelines, mut nearest) = (self.timelines_of(name)?, None);
+        if timelines.iter().any(|(_, it)| it.is_in_doubt(moment)) {
+            let name = self.shown_name(name);
+            let message = format!(
+                "a clock was wrong around that time, so it names no one version of {name}; give one that DESCRIBE HISTORY {name} lists"
+            );
+            return Err(Error::user(Code::NotFound, message));
+        }
+        for (table_id, timeline) in timelines {
+            // A table that has had several names may have had another one then.
+            let is_meant = timeline.names().all(|it| it == name) || self.is_only_bearer(name, timeline);
             match timeline.made_by(moment) {
-                Ok(made) if !timeline.is_dropped() || timeline.name_at(made.version) == name => {
+                Ok(made) if is_meant || timeline.name_at(made.version) == name => {
                     return Ok(TableVersion { table_id, version: made.version });
                 }
                 Err(Some(ended)) if ended.action != Action::Drop && is_meant => {
@@ -188,10 +240,8 @@ impl Snapshot {
 
     /// The last version of the table that was last dropped under this name.
     pub fn last_dropped(&self, name: &str) -> Result<TableVersion> {
-        let dropped = self.past.timelines.iter().filter(|(_, it)| it.is_dropped() && *it.name == *name);
-        let last =
-            dropped.max_by_key(|(_, it)| it.last.version).filter(|(_, it)| self.may_see_dropped(it, name));
-        let kept = last.and_then(|(&table_id, timeline)| {
+        let last = self.past.last_dropped(name).filter(|(_, it)| self.may_see_dropped(it, name));
+        let kept = last.and_then(|(table_id, timeline)| {
             let earlier = timeline.earlier.back().filter(|it| it.ended.version == timeline.last.version)?;
             Some(TableVersion { table_id, version: earlier.made.version })
         });
@@ -202,7 +252,7 @@ impl Snapshot {
         })
     }
 
-    /// Whether a table that has been dropped, and whose versions can still be read, may have had this name.
+    /// Whether a table that has been dropped or renamed, and whose versions can still be read, may have had this name.
     pub fn has_dropped(&self, name: &str) -> bool {
         !self.has_relation(name) && self.timelines_of(name).is_ok()
     }

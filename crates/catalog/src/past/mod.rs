@@ -8,12 +8,15 @@
 //! - `delta`: the way from a table back to an earlier version.
 //! - `lookup`: which table a name meant at some moment, and who may see it.
 //! - `revert`: the change that brings a version back.
+//! - `state`: what that does with each part of a table's state, and `ids`: with the ids of its loads.
 //! - `thinning`: which versions to forget.
 
 mod delta;
+mod ids;
 mod lookup;
 mod revert;
 mod stamp;
+mod state;
 mod thinning;
 
 use std::collections::{HashMap, HashSet};
@@ -24,11 +27,13 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use self::delta::Delta;
+pub(crate) use self::ids::Descent;
 pub use self::lookup::{Moment, TableVersion, is_earlier_version, without_version};
 pub use self::revert::{Revert, RevertedTable};
-pub use self::stamp::{Stamp, on_behalf_of};
+pub use self::stamp::{Reading, Stamp, agree_on_time, agreed_time, on_behalf_of};
+pub use self::state::Belongings;
 pub use self::thinning::{Allowance, Forgetting};
-use crate::{Change, QUERY_HISTORY, Reckoning, Retention, Snapshot, Stored, Table, is_staging, is_temporary};
+use crate::{Change, QUERY_HISTORY, Reckoning, Snapshot, Stored, Table, is_staging, is_temporary};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Past {
@@ -56,15 +61,19 @@ pub struct Timeline {
     last: Arc<Event>,
     /// The oldest first.
     earlier: Vector<Arc<Earlier>>,
-    dropped: Option<Arc<Dropped>>,
+    /// What it had when it was dropped.
+    dropped: Option<Arc<Belongings>>,
+    /// A checkpoint stores these at its end, since format 18 lacks them.
+    #[serde(skip)]
+    notes: Notes,
 }
 
-/// What a table had that no version has.
-#[derive(Debug, Serialize, Deserialize)]
-struct Dropped {
-    owner: Option<String>,
-    retention: Option<Retention>,
-    reckoning: Option<Reckoning>,
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// Where its retention's count stood when each version was made, unless it stood there at the one before.
+    reckonings: OrdMap<u64, Option<Reckoning>>,
+    /// Whether another table had had its name when it took that. The other's versions may be forgotten before its own.
+    has_used_name: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +82,16 @@ struct Earlier {
     ended: Arc<Event>,
     /// From the next version that is kept.
     delta: Delta,
+}
+
+/// A segment or a mask file that no table lists, and that must not be lost.
+#[derive(Clone, Copy)]
+pub struct KeptFile<'a> {
+    /// With the holders that it had at some time while it was listed.
+    pub stored: &'a Arc<Stored>,
+    pub table: &'a str,
+    /// It was listed up to this version at least.
+    pub last_listed: u64,
 }
 
 /// A change to one table.
@@ -124,19 +143,39 @@ impl Past {
         self.timelines.len()
     }
 
-    /// The files that only earlier versions have, each with its table's name.
-    pub fn files(&self) -> HashMap<SegmentId, (&Arc<Stored>, &str)> {
+    /// The files that only earlier versions have.
+    pub fn files(&self) -> HashMap<SegmentId, KeptFile<'_>> {
         let mut files = HashMap::new();
         for timeline in self.timelines() {
-            let each = timeline.earlier.iter().flat_map(|earlier| earlier.delta.files());
             let is_listed =
                 |id| timeline.present.as_ref().is_some_and(|table| table.segments.file(id).is_some());
-            files.extend(
-                each.filter(|file| !is_listed(file.info.id))
-                    .map(|file| (file.info.id, (file, &*timeline.name))),
-            );
+            for earlier in &timeline.earlier {
+                let (table, last_listed) = (&*timeline.name, earlier.ended.version - 1);
+                let unlisted = earlier.delta.files().filter(|file| !is_listed(file.info.id));
+                files
+                    .extend(unlisted.map(|stored| (stored.info.id, KeptFile { stored, table, last_listed })));
+            }
         }
         files
+    }
+
+    /// The table that was last dropped under this name, with its id.
+    fn last_dropped(&self, name: &str) -> Option<(u64, &Timeline)> {
+        let dropped = self.timelines.iter().filter(|(_, it)| it.is_dropped() && *it.name == *name);
+        dropped.max_by_key(|(_, it)| it.last.version).map(|(id, it)| (*id, it))
+    }
+
+    /// By table id.
+    pub(crate) fn notes(&self) -> Vec<(u64, &Notes)> {
+        self.timelines.iter().map(|(id, it)| (*id, &it.notes)).collect()
+    }
+
+    pub(crate) fn restore_notes(&mut self, notes: Vec<(u64, Notes)>) {
+        for (id, notes) in notes {
+            if let Some(timeline) = self.timelines.get_mut(&id) {
+                timeline.notes = notes;
+            }
+        }
     }
 
     /// What it adds to a checkpoint, counted in segments.
@@ -158,6 +197,12 @@ impl Past {
                 }
             }
             timeline.earlier = kept;
+            let oldest = timeline.oldest().version;
+            let reckonings = &mut timeline.notes.reckonings;
+            let needed = reckonings.get_prev(&oldest).map_or(0, |(version, _)| *version);
+            while reckonings.get_min().is_some_and(|(version, _)| *version < needed) {
+                *reckonings = reckonings.without_min().1;
+            }
             if timeline.is_dropped() && timeline.earlier.is_empty() {
                 self.timelines.remove(id);
             }
@@ -204,6 +249,22 @@ impl Timeline {
         oldest
     }
 
+    /// Whether this entry made the version with which it was dropped, or the one before the present.
+    fn is_last(&self, version: u64) -> bool {
+        self.earlier.back().is_some_and(|it| it.made.version == version)
+    }
+
+    /// Where its retention's count stood when this entry had made a version.
+    fn reckoning_at(&self, version: u64) -> Option<&Reckoning> {
+        self.notes.reckonings.get_prev(&version)?.1.as_ref()
+    }
+
+    fn note_reckoning(&mut self, version: u64, reckoning: Option<&Reckoning>) {
+        if self.last.version == version && self.reckoning_at(version) != reckoning {
+            self.notes.reckonings.insert(version, reckoning.cloned());
+        }
+    }
+
     /// Takes in what an entry has made of the table, which is `None` if it has dropped it.
     fn follow(&mut self, table: Option<&Arc<Table>>, version: u64, stamp: &Stamp) {
         let before = std::mem::replace(&mut self.present, table.cloned());
@@ -239,8 +300,9 @@ impl Timeline {
 
 impl Snapshot {
     /// Keeps what the entry that has made this snapshot has taken away from the one `before`.
-    pub(crate) fn keep_past(&mut self, before: &Self, change: &Change, stamp: Option<Stamp>) {
+    pub(crate) fn keep_past(&mut self, before: &Self, change: &Change, stamp: Option<Stamp>, format: u32) {
         let is_first = self.past.last_stamp.is_none();
+        let stamp = stamp.map(|it| it.after(self.past.last_stamp.as_ref().filter(|_| format >= 19)));
         let Some(stamp) = stamp.or_else(|| self.past.last_stamp.as_ref().map(Stamp::by_nobody)) else {
             return;
         };
@@ -257,8 +319,14 @@ impl Snapshot {
                 Some(it) if it.present.as_ref().is_some_and(|it| Arc::ptr_eq(it, table)) => {}
                 Some(_) if only_moves_copies => timelines[&table.id].present = Some(table.clone()),
                 Some(_) => {
+                    if *timelines[&table.id].name != table.name {
+                        let mut others = timelines.iter().filter(|(id, _)| **id != table.id);
+                        let has_used_name = others.any(|(_, it)| it.has_been_called(&table.name));
+                        timelines[&table.id].notes.has_used_name = has_used_name;
+                    }
                     let timeline = &mut timelines[&table.id];
                     timeline.follow(Some(table), version, &stamp);
+                    timeline.note_reckoning(version, self.reckonings.get(&table.id));
                     timeline.dropped = None;
                 }
                 None => {
@@ -269,7 +337,7 @@ impl Snapshot {
                     };
                     let last = Event { version, stamp, action, rows: table.rows(), removed_rows: 0 }.into();
                     let (present, name) = (Some(table.clone()), table.name.as_str().into());
-                    let (absences, former_ids, earlier, dropped) = Default::default();
+                    let (absences, former_ids, earlier, dropped, notes) = Default::default();
                     timelines.insert(
                         table.id,
                         Timeline {
@@ -281,6 +349,7 @@ impl Snapshot {
                             last,
                             earlier,
                             dropped,
+                            notes,
                         },
                     );
                 }
@@ -289,11 +358,7 @@ impl Snapshot {
         let gone = timelines.iter().filter(|(id, it)| it.present.is_some() && !live.contains(*id));
         for id in Vec::from_iter(gone.map(|(id, _)| *id)) {
             let timeline = &mut timelines[&id];
-            timeline.dropped = Some(Arc::new(Dropped {
-                owner: before.access.schemas.owners.get(&id).cloned(),
-                retention: timeline.present.as_ref().and_then(|table| table.retention.clone()),
-                reckoning: before.reckonings.get(&id).cloned(),
-            }));
+            timeline.dropped = timeline.present.as_ref().map(|table| before.belongings_of(table).into());
             timeline.follow(None, version, &stamp);
         }
     }

@@ -10,7 +10,7 @@ use ballpark_error::{Code, Error, Result};
 use ballpark_storage::SegmentId;
 use serde::{Deserialize, Serialize};
 
-use super::{TableVersion, Timeline};
+use super::{Belongings, TableVersion, Timeline};
 use crate::rules::{count_hosts, not_swept};
 use crate::{History, Holder, Receipt, SchemaChange, Snapshot, Stored, Table, tombstones_name};
 
@@ -29,11 +29,14 @@ pub struct Revert {
     /// Where the files are that no table lists now.
     pub copies: Vec<(SegmentId, Vec<Holder>)>,
     mark: u64,
+    /// Such an entry gave a table that had been dropped all that it last had, and left the retention's count as it was.
+    #[serde(skip)]
+    pub(crate) is_of_format_18: bool,
 }
 
 /// One of the tables that a revert brings back.
 pub struct RevertedTable {
-    former_id: u64,
+    to: TableVersion,
     pub table: Table,
 }
 
@@ -49,6 +52,7 @@ impl Revert {
             id: None,
             copies: Vec::new(),
             mark: rand::random(),
+            is_of_format_18: false,
         }
     }
 
@@ -59,7 +63,7 @@ impl Revert {
             let table = now.past.of(to.table_id).and_then(|timeline| timeline.table_at(to.version, id));
             let message = || format!("{} was restored, or that version was forgotten, meanwhile", self.name);
             let table = table.ok_or_else(|| Error::user(Code::NotFound, message()))?;
-            Ok(RevertedTable { former_id: to.table_id, table: Table { name, ..table } })
+            Ok(RevertedTable { to, table: Table { name, ..table } })
         };
         [(self.to, id, self.name.clone())].into_iter().chain(tombstones).map(reverted).collect()
     }
@@ -68,6 +72,12 @@ impl Revert {
     pub fn receipt(&self, history: &History) -> Option<Receipt> {
         let (id, _) = self.id.as_ref()?;
         history.receipt(&self.name, id).or_else(|| history.receipt_in(self.to.table_id, id))
+    }
+
+    /// The last entry that the version lasted through.
+    pub(crate) fn back_to(&self, now: &Snapshot) -> u64 {
+        let mut earlier = now.past.of(self.to.table_id).into_iter().flat_map(|it| &it.earlier);
+        earlier.find(|it| it.made.version == self.to.version).map_or(now.version, |it| it.ended.version) - 1
     }
 
     pub(crate) fn check(&self, history: &History) -> Result<()> {
@@ -109,8 +119,8 @@ impl Snapshot {
     /// those have been forgotten, the next that are kept stand in.
     fn tombstones_of(&self, of: TableVersion, is_undropped: bool) -> Option<TableVersion> {
         let owner = self.past.of(of.table_id)?;
-        let is_last = owner.earlier.back().is_some_and(|it| it.made.version == of.version);
-        let then = if is_undropped && is_last { owner.last.version - 1 } else { of.version };
+        let then =
+            if is_undropped && owner.is_last(of.version) { owner.last.version - 1 } else { of.version };
         let name = tombstones_name(owner.name_at(then));
         let of_then = |(&table_id, timeline): (&u64, &Timeline)| {
             let kept = timeline.earlier.iter().find(|it| it.ended.version > then).map(|it| &it.made);
@@ -134,25 +144,20 @@ impl Snapshot {
             let holders = listed.or(holders.get(&file.info.id)).unwrap_or(&file.holders).clone();
             Stored { holders, ..Stored::clone(file) }
         };
-        let with_holders = |RevertedTable { former_id, table }| {
+        let with_holders = |RevertedTable { to, table }| {
             let whole =
                 |it: &Arc<Stored>| Stored { mask: it.mask.relisted(|it| placed(it).into()), ..placed(it) };
-            (former_id, Table { segments: table.segments.iter().map(whole).map(Arc::new).collect(), ..table })
+            (to, Table { segments: table.segments.iter().map(whole).map(Arc::new).collect(), ..table })
         };
         let tables = Vec::from_iter(tables.into_iter().map(with_holders));
         self.tables.remove(&tombstones_name(&revert.name));
-        for (former_id, mut table) in tables {
-            let dropped = self.past.of(former_id).and_then(|timeline| timeline.dropped.clone());
-            let replaced = self.tables.remove(&table.name);
+        for (to, table) in tables {
+            let Belongings { owner, retention, reckoning } = self.belongings_after(revert, to, &table);
+            let (former_id, replaced) = (to.table_id, self.tables.remove(&table.name));
             let replaced_id = replaced.as_ref().map_or(former_id, |table| table.id);
-            // A retention and an owner belong to no version. The table keeps those that it has, or last had.
-            let (reckoning, owner) = (self.reckonings.remove(&replaced_id), self.disown(replaced_id));
-            let (retention, reckoning, owner) = match dropped {
-                Some(it) => (it.retention.clone(), it.reckoning.clone(), it.owner.clone()),
-                None => (replaced.as_ref().and_then(|it| it.retention.clone()), reckoning, owner),
-            };
-            (table.retention, table.last_loads) = (retention, Default::default());
-            table.last_loads[0] = revert.mark;
+            self.reckonings.remove(&replaced_id);
+            self.disown(replaced_id);
+            let table = table.brought_back(retention, revert.mark);
             let (id, definition) = (table.id, table.definition());
             self.tables.insert(table.name.clone(), Arc::new(table));
             self.reckonings.extend(reckoning.map(|reckoning| (id, reckoning)));

@@ -94,26 +94,31 @@ impl Candidate<'_> {
 }
 
 impl Snapshot {
-    /// The versions that had ended by this time, or by this version of the catalog.
-    pub fn expired_versions(&self, time: Duration, version: u64) -> Forgetting {
+    /// The versions that had ended by version `old` of the catalog, and those that had by both this `time` and version `timed`.
+    pub fn expired_versions(&self, old: u64, (time, timed): (Duration, u64)) -> Forgetting {
         let mut forgetting = Forgetting::default();
+        let is_old = |Earlier { made, ended, .. }: &Earlier| {
+            ended.version <= old || ended.version <= timed && made.stamp.time.max(ended.stamp.time) <= time
+        };
         for (&id, timeline) in &self.past.timelines {
-            let is_old = |it: &Earlier| it.ended.stamp.time <= time || it.ended.version <= version;
             timeline.earlier.iter().take_while(|it| is_old(it)).for_each(|it| forgetting.add(id, it));
         }
         forgetting
     }
 
-    /// For a disk that is nearly full: the oldest versions, as many as have half of the bytes.
+    /// For a disk that is nearly full: the oldest versions, as many as have half of the bytes. Those that one entry has ended go
+    /// together, so no table's version outlasts its deleted keys.
     pub fn oldest_versions(&self, checkpoint: u64) -> Forgetting {
         let mut candidates = self.candidates(checkpoint);
         candidates.sort_by_key(|it| it.earlier.ended.version);
         let mut wanted = candidates.iter().map(|it| it.cost.bytes).sum::<f64>() / 2.0;
-        Forgetting::of(candidates.iter().take_while(|it| {
+        let by_entry = candidates.chunk_by(|a, b| a.earlier.ended.version == b.earlier.ended.version);
+        let oldest = by_entry.take_while(|ended| {
             let is_wanted = wanted > 0.0;
-            wanted -= it.cost.bytes;
+            wanted -= ended.iter().map(|it| it.cost.bytes).sum::<f64>();
             is_wanted
-        }))
+        });
+        Forgetting::of(oldest.flatten())
     }
 
     /// One step of thinning, or nothing if the versions are within their allowance.

@@ -161,7 +161,7 @@ fn every_version_is_as_it_was_through_merges_drops_restores_forgetting_and_resta
                 assert!(files.all(|id| past.contains_key(&id) || now.segment(id).is_some()));
             }
         }
-        log.commit("", Change::ForgetVersions(log.now().expired_versions(log.time, 0)));
+        log.commit("", Change::ForgetVersions(log.now().expired_versions(0, (log.time, u64::MAX))));
         assert!(log.now().past.files().is_empty() && log.now().past.timelines().all(|it| !it.is_dropped()));
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, TimestampMicrosecondArray};
-use ballpark_catalog::{Event, Moment, Revert, Snapshot, Timeline, tombstones_owner};
+use ballpark_catalog::{Event, Moment, Revert, Snapshot, tombstones_owner};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::views::require_same_bindings;
 use ballpark_sql::{moment, parse, resolve};
@@ -74,18 +74,14 @@ fn name_in(tokens: &[Token]) -> Result<ObjectName> {
 }
 
 fn history(name: &ObjectName, snapshot: &Snapshot) -> Result<Statement> {
-    let timelines = snapshot.timelines_of(&resolve(name, snapshot)?)?;
-    let mut events = timelines.into_iter().map(|(_, it)| it).flat_map(Timeline::events).collect_vec();
-    events.sort_by_key(|event| std::cmp::Reverse(event.version));
-    // A table that is replaced is dropped in the same entry.
-    events.dedup_by_key(|event| event.version);
+    let events = snapshot.history_of(&resolve(name, snapshot)?)?;
     let numbers = |of: fn(&Event) -> u64| -> ArrayRef {
         Arc::new(Int64Array::from_iter_values(events.iter().map(|event| of(event) as i64)))
     };
     let times = events.iter().map(|event| event.stamp.time.as_micros() as i64);
     listing(vec![
         ("version", numbers(|event| event.version)),
-        ("made", Arc::new(TimestampMicrosecondArray::from_iter_values(times))),
+        ("made", Arc::new(TimestampMicrosecondArray::from_iter_values(times).with_timezone_utc())),
         ("user_name", texts(events.iter().map(|event| event.stamp.user.as_deref().map(String::from)))),
         ("action", texts(events.iter().map(|event| Some(event.action.name())))),
         ("rows", numbers(|event| event.rows)),
@@ -125,18 +121,32 @@ fn reverting(revert: Revert, verb: &str, snapshot: &Snapshot) -> Result<Statemen
             format!("the deleted keys of {owner} come back with that table"),
         ));
     }
+    let name = snapshot.shown_name(&revert.name);
+    if let Some(other) =
+        snapshot.tables.values().find(|it| it.id == revert.to.table_id && it.name != revert.name)
+    {
+        let other = snapshot.shown_name(&other.name);
+        let advice = format!(
+            "rename that back, or copy it with CREATE OR REPLACE TABLE {name} AS SELECT * FROM {name} AT (...)"
+        );
+        let message =
+            format!("{name} then meant the table that is now {other}, so nothing was restored; {advice}");
+        return Err(Error::user(Code::Unsupported, message));
+    }
     let table = revert.tables(snapshot, 0)?.swap_remove(0).table;
     let present = snapshot.tables.get(&revert.name);
     if let Some(present) = present.filter(|present| present.schema != table.schema) {
         require_same_bindings(present, &table.schema, snapshot)?;
     }
-    let (name, rows, version) = (snapshot.shown_name(&revert.name), table.rows(), revert.to.version);
+    let (rows, version) = (table.rows(), revert.to.version);
     let mut outcome = format!(
         "{verb} {name} as of version {version}, with {rows} {}",
         if rows == 1 { "row" } else { "rows" }
     );
-    if let Some(retention) = present.and_then(|present| present.retention.as_ref()) {
+    if let Some(retention) = snapshot.belongings_after(&revert, revert.to, &table).retention {
         outcome += &format!("; its retention of {} still holds", retention.interval);
+    } else if present.is_some_and(|present| present.retention.is_some()) {
+        outcome += "; its retention has ended, since that version has not the same time column";
     }
     Ok(Statement::Write(Write::Revert { revert: revert.into(), outcome }.into()))
 }

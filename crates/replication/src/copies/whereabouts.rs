@@ -201,7 +201,7 @@ impl Replication {
         let read = self.catalog.at(snapshot).await?;
         let past = read.past.files();
         match gone.iter().find_map(|it| past.get(&it.info.id)) {
-            Some((_, table)) => {
+            Some(ballpark_catalog::KeptFile { table, .. }) => {
                 let why = "no worker has some of its files any more; try a later version";
                 Err(Error::user(Code::NotFound, format!("that version of {table} cannot be read: {why}")))
             }

@@ -21,9 +21,16 @@ pub struct Loaded {
     pub snapshot: u64,
     /// An earlier load with this id had already put them there.
     pub repeated: bool,
+    /// The table has since been emptied, or restored to a version without them. They were not put there again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub taken_out: bool,
 }
 
 impl Loaded {
+    pub fn new(rows: u64, snapshot: u64) -> Self {
+        Self { rows, snapshot, repeated: false, taken_out: false }
+    }
+
     /// What the load with this id did, if it had the rows of this digest.
     pub fn earlier(catalog: &Catalog, table: &str, load_id: &str, digest: u128) -> Result<Self> {
         let dropped = || Error::user(Code::TableChanged, "the table was dropped as soon as it was loaded");
@@ -37,6 +44,7 @@ impl Loaded {
             );
             return Err(Error::user(Code::LoadIdReused, message));
         }
-        Ok(Self { rows: receipt.rows, snapshot: receipt.version, repeated: true })
+        let taken_out = catalog.referenced().is_taken_out(table, load_id);
+        Ok(Self { rows: receipt.rows, snapshot: receipt.version, repeated: true, taken_out })
     }
 }

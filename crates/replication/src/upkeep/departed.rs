@@ -3,12 +3,11 @@
 //! The catalog does not record where these go. They are put on their partition's homes, which is where an undo has them kept,
 //! or on the next in line for a home that cannot take them. The sweep spares any copy of a file that the history has.
 
-use ballpark_catalog::{Located, Snapshot, Stored, Worker};
-use ballpark_storage::SegmentId;
+use ballpark_catalog::{KeptFile, Located, Snapshot, Worker};
 use itertools::Itertools;
 
-use super::repair::{LEAST_CHARGE_BYTES, by_receiver};
-use super::{Steward, UpkeepStatus};
+use super::Steward;
+use super::repair::{LEAST_CHARGE_BYTES, Repairs, View, by_receiver};
 use crate::copies::{Fleet, Keep, Verify, home_partition};
 
 /// One copy that is to be made.
@@ -19,15 +18,12 @@ pub struct Spare {
 }
 
 impl<F: Fleet> Steward<'_, F> {
-    /// Adds them to the status. Projections are left out, since nothing brings those back.
-    pub fn plan_spares(&self, status: &mut UpkeepStatus) -> Vec<Spare> {
+    /// Those that need not wait for the `repairs`, the most urgent first. All are added to the status.
+    pub fn plan_spares(&self, repairs: &mut Repairs) -> Vec<Spare> {
         let history = self.fleet.catalog().referenced();
         let (snapshot, survey, now) = (history.latest(), self.survey.lock(), self.fleet.now());
-        let (unlisted, wanted) = (survey.spares(), snapshot.homes_among(0, |_| true).len());
-        let hosts = |names: &[&String]| {
-            names.iter().filter_map(|name| snapshot.workers.get(*name)).map(|it| &it.host).unique().count()
-        };
-        let spares_of = |stored: &Stored, table: &str, sources: &[&String]| {
+        let (unlisted, view) = (survey.spares(), View::new(snapshot, &survey, now, self.options.away_after));
+        let spares_of = |KeptFile { stored, table, .. }: KeptFile, sources: &[&String]| {
             let seen = |worker: &Worker| survey.workers.get(&worker.name);
             let can_have = |worker: &Worker| {
                 seen(worker).is_some_and(|it| {
@@ -47,43 +43,33 @@ impl<F: Fleet> Steward<'_, F> {
             };
             snapshot.homes_among(partition, can_have).into_iter().filter(is_due).map(spare).collect_vec()
         };
-        let mut spares = Vec::new();
-        let is_short = |id: &SegmentId| unlisted.get(id).is_none_or(|sources| hosts(sources) < wanted);
-        for (stored, table, last) in history.departed(is_short) {
-            let id = stored.info.id;
-            let mut sources = unlisted.get(&id).cloned().unwrap_or_default();
-            // An inventory from before it left shows it as listed.
-            let still_has = |name: &&String| {
-                let seen = survey.workers.get(*name).filter(|seen| seen.version <= last);
-                seen.is_some_and(|seen| !seen.is_silent() && !seen.missing.contains(&id))
-            };
-            sources.extend(stored.holders.iter().filter(still_has));
-            if hosts(&sources) >= wanted {
+        let silent = survey.workers.iter().filter(|(_, seen)| seen.is_silent()).collect_vec();
+        let mut due = Vec::new();
+        for file in history.kept_files() {
+            let sources = survey.holders_of(&file, &unlisted);
+            if view.are_enough(&staying(&sources, snapshot)) {
                 continue;
             }
-            // It is short whether or not a copy can be made now, unless it is lost for good.
-            let may_return = |name: &String| survey.workers.get(name).is_some_and(|seen| seen.is_silent());
-            status.short_segments += u64::from(!sources.is_empty() || stored.holders.iter().any(may_return));
-            if !sources.is_empty() {
-                spares.extend(spares_of(stored, &table.name, &sources));
+            if sources.is_empty() {
+                let may_return = silent.iter().any(|(name, seen)| seen.may_have(name, &file));
+                let status = &mut repairs.status;
+                *(if may_return { &mut status.short_segments } else { &mut status.lost_earlier_files }) += 1;
+                continue;
             }
+            // It is short whether or not a copy can be made now.
+            let (safety, is_short) = (view.spread_of(&sources), !view.are_enough(&sources));
+            let spares = spares_of(file, &sources);
+            repairs.status.short_segments += u64::from(is_short);
+            repairs.status.bytes_to_copy += spares.iter().map(|spare| spare.bytes).sum::<u64>();
+            due.push(((safety, is_short), spares));
         }
-        // A retiring worker does not wait for these to expire, so its copies do not count.
-        let stays = |name: &&String| snapshot.workers.get(*name).is_some_and(|worker| !worker.retiring);
-        for (id, (stored, table)) in snapshot.past.files() {
-            if let Some(sources) = unlisted.get(&id)
-                && hosts(&sources.iter().copied().filter(stays).collect_vec()) < wanted
-                && !history.contains(&id)
-            {
-                spares.extend(spares_of(stored, table, sources));
-            }
-        }
-        status.bytes_to_copy += spares.iter().map(|spare| spare.bytes).sum::<u64>();
-        spares
+        let by_danger = due.into_iter().into_group_map().into_iter().sorted_by_key(|(danger, _)| danger.0);
+        let urgent = by_danger.filter(|&((safety, is_short), _)| repairs.can_wait_for(safety, is_short));
+        urgent.flat_map(|(_, spares)| spares).flatten().collect()
     }
 
-    /// Sends each worker a second's worth.
-    pub async fn make_spares(&self, spares: Vec<Spare>) {
+    /// Sends each worker a second's worth. Returns whether any copy was made.
+    pub async fn make_spares(&self, spares: Vec<Spare>) -> bool {
         let snapshot = self.fleet.catalog().known();
         let by_worker = spares.into_iter().into_group_map_by(|spare| spare.to.clone()).into_values();
         let due = by_worker.flat_map(|spares| {
@@ -94,16 +80,22 @@ impl<F: Fleet> Steward<'_, F> {
             })
         });
         let making = due.map(|spare| (spare.to.clone(), self.make_spare(spare, &snapshot))).collect();
-        by_receiver(making).await;
+        by_receiver(making).await.contains(&true)
     }
 
-    async fn make_spare(&self, Spare { from, to, .. }: Spare, snapshot: &Snapshot) {
-        let (Some(worker), id) = (snapshot.workers.get(&to), from.id) else { return };
+    async fn make_spare(&self, Spare { from, to, .. }: Spare, snapshot: &Snapshot) -> bool {
+        let (Some(worker), id) = (snapshot.workers.get(&to), from.id) else { return false };
         let keep = Keep { segments: vec![from], verify: Verify::Nothing, is_optional: true };
-        if self.ask_to_keep(worker, id, &keep).await
-            && let Some(seen) = self.survey.lock().workers.get_mut(&to)
-        {
+        let is_kept = self.ask_to_keep(worker, id, &keep).await;
+        if is_kept && let Some(seen) = self.survey.lock().workers.get_mut(&to) {
             seen.note_spare(id, self.fleet.now());
         }
+        is_kept
     }
+}
+
+/// A retiring worker does not wait for these files to expire, so its copies do not count.
+pub(super) fn staying<'a>(names: &[&'a String], snapshot: &Snapshot) -> Vec<&'a String> {
+    let stays = |name: &&String| snapshot.workers.get(*name).is_some_and(|worker| !worker.retiring);
+    names.iter().copied().filter(stays).collect()
 }

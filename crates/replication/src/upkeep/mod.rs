@@ -5,7 +5,7 @@
 //! - `compact`: merging the small segments that small loads leave.
 //! - `masks`: merging mask files, and building segments again without their deleted rows.
 //! - `replace`: committing either kind of new segment while rows go on being deleted.
-//! - `departed`: copying what only the history has.
+//! - `departed`: copying what only the history and the earlier versions of tables have.
 //! - `dismiss`: when a retiring worker may leave.
 //! - `grow`: raising the number of partitions as the data outgrows them.
 //! - `room`: putting off compaction and rebalancing while a disk is nearly full.
@@ -93,6 +93,10 @@ pub struct UpkeepStatus {
     pub short_segments: u64,
     /// Those of them with none.
     pub unreachable_segments: u64,
+    /// Files that only an undo or an earlier version needs, and of which no worker has a copy.
+    pub lost_earlier_files: u64,
+    /// It has looked at the files of the workers that had started by this version.
+    pub surveyed: u64,
     pub bytes_to_copy: u64,
     /// Since there was last nothing to copy.
     pub bytes_copied: u64,
@@ -169,14 +173,11 @@ impl Replication {
             steward.survey().await;
             let status = self.upkeep.status.lock().clone().unwrap_or_default();
             let mut repairs = steward.plan_repairs(&status);
-            let spares = steward.plan_spares(&mut repairs.status);
+            let spares = steward.plan_spares(&mut repairs);
             *self.upkeep.status.lock() =
                 Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
-            // The tables' own segments come first.
-            if repairs.is_idle() {
-                steward.make_spares(spares).await;
-            }
-            steward.repair(repairs).await
+            // One pass sends a second's worth.
+            if steward.make_spares(spares).await { Ok(()) } else { steward.repair(repairs).await }
         };
         let sweep = || steward.sweep(grace, self.in_use());
         let mirror = || async {
@@ -191,7 +192,7 @@ impl Replication {
         tokio::join!(
             repeat("forgetting versions", look_every, || steward.forget_versions(
                 &expiry,
-                self.clock.read(),
+                self.cautious_time(),
                 grace
             )),
             repeat("mirroring", TICK, mirror),

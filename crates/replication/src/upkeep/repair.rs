@@ -115,8 +115,9 @@ pub async fn by_receiver<W: Future>(work: Vec<(impl Ord, W)>) -> Vec<W::Output> 
 }
 
 impl Repairs {
-    pub fn is_idle(&self) -> bool {
-        self.mends.is_empty()
+    /// Whether a file on so few hosts and zones is in more danger than all that this pass would copy.
+    pub(super) fn can_wait_for(&self, safety: (usize, usize), is_short: bool) -> bool {
+        self.mends.iter().all(|mend| is_short && (mend.is_optional || safety < mend.safety))
     }
 }
 
@@ -199,16 +200,22 @@ impl<'a> View<'a> {
         let answering = homes.filter(|home| sighting(home).is_some_and(|seen| !seen.is_silent()));
         let targets: Vec<_> = answering.map(|home| home.name.clone()).collect();
         let (safety, zones) = (self.spread_of(&sources), self.spread_of(&targets).1);
-        let are_enough = targets.len() >= self.wanted && zones >= self.zones_needed;
+        let are_enough = self.are_enough(&targets);
         let surplus =
             stored.holders.iter().filter(|it| are_enough && !targets.contains(it)).cloned().collect();
         let is_optional = is_sound && safety.1 >= zones.min(2);
         Mend { stored: stored.clone(), sources, targets, surplus, is_optional, safety }
     }
 
+    /// Whether these workers are on as many hosts, and in as many zones, as a file should be.
+    pub fn are_enough(&self, names: &[impl AsRef<str>]) -> bool {
+        let (hosts, zones) = self.spread_of(names);
+        hosts >= self.wanted && zones >= self.zones_needed
+    }
+
     /// The hosts and the zones of these workers.
-    fn spread_of(&self, names: &[String]) -> (usize, usize) {
-        let workers = || names.iter().filter_map(|name| self.snapshot.workers.get(name));
+    pub fn spread_of(&self, names: &[impl AsRef<str>]) -> (usize, usize) {
+        let workers = || names.iter().filter_map(|name| self.snapshot.workers.get(name.as_ref()));
         (workers().unique_by(|worker| &worker.host).count(), count_zones(workers()))
     }
 
@@ -268,6 +275,7 @@ impl<F: Fleet> Steward<'_, F> {
         let away = survey.workers.iter().filter(|(_, seen)| seen.is_away(now, self.options.away_after));
         let mut status =
             UpkeepStatus { away: away.map(|(name, _)| name.clone()).collect(), ..Default::default() };
+        status.surveyed = survey.covers(&snapshot);
         let mut mends = View::new(&snapshot, &survey, now, self.options.away_after).mends(&mut status);
         status.bytes_to_copy = mends.iter().map(Mend::bytes).sum();
         if status.bytes_to_copy > 0 {

@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Snapshot, Worker};
+use ballpark_catalog::{KeptFile, Snapshot, Worker};
 use ballpark_error::{Code, Error};
 use ballpark_storage::SegmentId;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
 
 use super::Steward;
 use crate::copies::{Fleet, Inventory, Stamp, TakeInventory};
@@ -38,6 +39,30 @@ impl Survey {
         }
         spares
     }
+
+    /// The last version by which no worker had started that answers, and has yet to be asked for its files.
+    pub fn covers(&self, snapshot: &Snapshot) -> u64 {
+        let is_news = |it: &&Worker| {
+            self.workers.get(&it.name).is_none_or(|seen| !seen.is_silent() && seen.version < it.joined)
+        };
+        snapshot.workers.values().filter(is_news).map(|it| it.joined - 1).min().unwrap_or(snapshot.version)
+    }
+
+    /// The answering workers that have a file which no table lists. `spares` are those of [`Self::spares`].
+    pub fn holders_of<'a>(
+        &self,
+        file: &KeptFile<'a>,
+        spares: &HashMap<SegmentId, Vec<&'a String>>,
+    ) -> Vec<&'a String> {
+        let mut holders = spares.get(&file.stored.info.id).cloned().unwrap_or_default();
+        for name in &file.stored.holders {
+            let seen = self.workers.get(name).filter(|seen| !seen.is_silent());
+            if !holders.contains(&name) && seen.is_some_and(|seen| seen.had_while_listed(file)) {
+                holders.push(name);
+            }
+        }
+        holders
+    }
 }
 
 #[derive(Default)]
@@ -53,8 +78,8 @@ pub struct Sighting {
     pub version: u64,
     /// By that snapshot.
     pub was_retiring: bool,
-    /// How many copies the catalog listed at the last inventory.
-    pub listed: usize,
+    /// The copies that the catalog listed at the last inventory, in order.
+    pub listed: Vec<SegmentId>,
     /// The catalog lists these copies, and the worker does not have them.
     pub missing: BTreeSet<SegmentId>,
     /// The reverse, sound or not, with when each was first seen.
@@ -120,6 +145,21 @@ impl Sighting {
         self.silent_since.is_some_and(|since| now - since >= away_after)
     }
 
+    /// For one of the file's last known holders, whose inventory may be from before the file left its table.
+    fn had_while_listed(&self, file: &KeptFile) -> bool {
+        let id = &file.stored.info.id;
+        (self.version <= file.last_listed || self.listed.binary_search(id).is_ok())
+            && !self.missing.contains(id)
+    }
+
+    /// By all that was last known of the worker of this name, though it may be silent by now.
+    pub fn may_have(&self, name: &String, file: &KeptFile) -> bool {
+        let id = &file.stored.info.id;
+        self.taken.is_none()
+            || self.unlisted.contains_key(id) && !self.quarantined.contains(id)
+            || file.stored.holders.contains(name) && self.had_while_listed(file)
+    }
+
     /// It has just been given a copy that the catalog does not list.
     pub fn note_spare(&mut self, id: SegmentId, now: Instant) {
         self.intake.note_new_copy();
@@ -141,7 +181,8 @@ impl Sighting {
         self.unreadable = inventory.unreadable;
         found.extend(self.quarantined.difference(&self.missing));
         self.unlisted = found.into_iter().map(|id| (id, *self.unlisted.get(&id).unwrap_or(&seen))).collect();
-        (self.taken, self.listed) = (Some(inventory.taken), listed.len());
+        (self.taken, self.listed) =
+            (Some(inventory.taken), listed.iter().copied().sorted_unstable().collect());
         (self.room, self.cached) = (Some(inventory.room), inventory.cached);
         (self.looked_up, self.widened) = (inventory.looked_up, inventory.widened);
     }

@@ -124,7 +124,7 @@ impl<F: Fleet> Steward<'_, F> {
         for Suspects { worker, files, .. } in suspects.iter_mut() {
             let has_room = survey.workers.get(worker).is_some_and(|seen| seen.room != Some(0));
             let may_be_wanted = |id: &SegmentId| {
-                has_room && (past_read.contains_key(id) || in_use.last_words.iter().any(|it| it.covers(id)))
+                past_read.contains_key(id) || has_room && in_use.last_words.iter().any(|it| it.covers(id))
             };
             files.retain(|id| !past.contains_key(id));
             files.retain(|id| match snapshot.segment(*id) {

@@ -236,7 +236,7 @@ impl<'a> Amendment<'a> {
         if !write.changes_anything() && self.terms.alteration.is_none() && self.companion.is_none() {
             // It may have found nothing only because of an earlier attempt, which is not safe yet.
             self.writes.witness_load(basis.snapshot.version).await?;
-            return Ok(Some(Loaded { rows: 0, snapshot: basis.snapshot.version, repeated: false }));
+            return Ok(Some(Loaded::new(0, basis.snapshot.version)));
         }
         let writer = self.terms.writer.as_ref().filter(|_| !write.added.is_empty());
         let quota = writer.and_then(|it| Quota::on(&self.table.name, &it.caller, &basis.snapshot));
@@ -244,7 +244,7 @@ impl<'a> Amendment<'a> {
         quota.map_or(Ok(()), |quota| quota.require_room(&[], &basis.snapshot.after(&write)))?;
         if let Some(draft) = self.terms.into_draft.clone() {
             self.leave_in(&draft, &basis.table, &basis.snapshot.after(&write)).await?;
-            return Ok(Some(Loaded { rows: self.rows, snapshot: basis.snapshot.version, repeated: false }));
+            return Ok(Some(Loaded::new(self.rows, basis.snapshot.version)));
         }
         self.give_way().await;
         let change = self.after_other_parts(write).await?;
@@ -266,7 +266,7 @@ impl<'a> Amendment<'a> {
                 self.claimant.end_claim();
                 self.draft.iter().for_each(DraftCommit::mark_committed);
                 self.writes.witness_load(snapshot).await?;
-                Ok(Some(Loaded { rows: self.rows, snapshot, repeated: false }))
+                Ok(Some(Loaded::new(self.rows, snapshot)))
             }
             Err(_) if self.has_receipt() => self.earlier(!was_in_doubt).await.map(Some),
             Err(error)

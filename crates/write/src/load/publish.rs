@@ -181,7 +181,7 @@ impl Writes {
             Ok(true) => {
                 let version =
                     self.catalog.receipt(table, &load_id).map(|it| it.version).or(load.map(|it| it.version));
-                Loaded { rows, snapshot: version.unwrap_or(known.version), repeated: false }
+                Loaded::new(rows, version.unwrap_or(known.version))
             }
             Err(error) if self.catalog.receipt(table, &load_id).is_none() => return Err(error),
             _ => Loaded::earlier(&self.catalog, table, &load_id, identity)?,

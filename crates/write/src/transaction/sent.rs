@@ -34,7 +34,7 @@ impl Writes {
             (Some(draft), Rows::Sent(rows)) => {
                 let snapshot = draft.laid_over(&*self.catalog.latest().await?)?;
                 let (_, rows) = self.load_into_draft(&draft, request, rows, &snapshot).await?;
-                Ok(Loaded { rows, snapshot: snapshot.version, repeated: false })
+                Ok(Loaded::new(rows, snapshot.version))
             }
             (_, rows) => self.load_telling(request, rows, cancellation).await,
         }

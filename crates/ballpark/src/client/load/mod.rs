@@ -193,6 +193,16 @@ struct Job<'a> {
     say: fn(&str),
 }
 
+const ANOTHER_ID: &str = "give them another --load-id";
+
+fn taken_out(table: &str, id: &str, advice: &str) -> Error {
+    let message = format!(
+        "load {id} went into {table} before, and has since been taken out by a RESTORE, a TRUNCATE or a replacement, so nothing \
+         was loaded; to load its rows again, {advice}"
+    );
+    Error::user(Code::LoadIdReused, message)
+}
+
 impl Job<'_> {
     async fn run(mut self) -> Result<()> {
         let (began, table) = (Instant::now(), &self.target.table);
@@ -203,6 +213,11 @@ impl Job<'_> {
             && let sources = self.client.sources(table, Some(noted)).await?
             && sources.has_load
         {
+            if sources.is_taken_out {
+                self.drop_note().await?;
+                let advice = if self.load_id.is_some() { ANOTHER_ID } else { "run this once more" };
+                return Err(taken_out(table, noted, advice));
+            }
             (self.say)(&format!(
                 "This command was interrupted before, but its rows are in {table}, as load {noted}."
             ));
@@ -245,7 +260,7 @@ impl Job<'_> {
             }
             outcome => outcome,
         };
-        let Loaded { rows, repeated, .. } = outcome.map_err(|error| match error.code {
+        let Loaded { rows, repeated, taken_out: is_taken_out, .. } = outcome.map_err(|error| match error.code {
             Code::LoadIdReused if is_compared => {
                 let message = format!(
                     "the files have changed since, and have other rows, so nothing was loaded; take the first ones back with \
@@ -256,6 +271,10 @@ impl Job<'_> {
             }
             _ => error,
         })?;
+        if is_taken_out && self.load_id.is_some() {
+            self.drop_note().await?;
+            return Err(taken_out(table, &id, ANOTHER_ID));
+        }
         let (rows, seconds) = (thousands(rows), began.elapsed().as_secs_f64());
         (self.say)(&match repeated && (self.load_id.is_some() || is_compared) {
             true => format!("This load's {rows} rows are already in {table}; nothing was added twice."),

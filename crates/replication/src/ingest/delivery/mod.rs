@@ -468,7 +468,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         };
         if let Some(snapshot) = self.commit_once(&load.id, change).await? {
             let rows = self.placed().iter().map(|placed| placed.info.stored_rows).sum();
-            return Ok(Loaded { rows, snapshot, repeated: false });
+            return Ok(Loaded::new(rows, snapshot));
         }
         let earlier =
             Loaded::earlier(self.fleet.catalog(), &self.table.name, &load.id, load.provenance.digest)?;

@@ -259,6 +259,9 @@ pub struct Sources {
     pub provenance: Arc<Provenance>,
     /// Whether it has had the load with the id that was asked about.
     pub has_load: bool,
+    /// That load's rows have been taken out since.
+    #[serde(default)]
+    pub is_taken_out: bool,
     /// The columns that it had then, if it has others now.
     pub columns_then: Option<SchemaRef>,
     /// From where workers may read.
@@ -286,6 +289,9 @@ async fn sources(
         snapshot: snapshot.version,
         provenance: snapshot.tables.get(&table).map(|table| table.provenance.clone()).unwrap_or_default(),
         has_load: options.get("load_id").is_some_and(|id| coordinator.catalog.receipt(&table, id).is_some()),
+        is_taken_out: options
+            .get("load_id")
+            .is_some_and(|id| coordinator.catalog.referenced().is_taken_out(&table, id)),
         columns_then: options
             .get("load_id")
             .and_then(|id| coordinator.catalog.referenced().as_loaded(&table, id))
