@@ -9,7 +9,7 @@ use ballpark_error::{Code, Error, Result};
 use ballpark_storage::{ColumnMap, Mask, Segment, SegmentId, read_mask_file};
 use itertools::{Either, Itertools};
 
-use crate::{Bucket, File};
+use crate::{Bucket, File, Listed};
 
 /// What a backup's list says of one segment.
 #[derive(Clone)]
@@ -35,13 +35,10 @@ impl BackedUpSegment {
         format!("{}/{id}.{mark:x}{}", Self::SPARES, Self::SUFFIX)
     }
 
-    /// The id, the whole name and the size of each file in one of those two folders.
-    pub fn files_in(bucket: &Bucket, folder: &str) -> Result<Vec<(SegmentId, String, u64)>> {
-        let id_of = |name: &str| name.strip_suffix(Self::SUFFIX)?.split('.').next()?.parse().ok();
-        let files = bucket.list(folder)?.into_iter();
-        Ok(files
-            .filter_map(|(name, bytes)| Some((id_of(&name)?, format!("{folder}/{name}"), bytes)))
-            .collect())
+    /// The files in one of those two folders, each with its id.
+    pub fn files_in(bucket: &Bucket, folder: &str) -> Result<Vec<(SegmentId, Listed)>> {
+        let id_of = |name: &str| name.strip_suffix(Self::SUFFIX)?.split(['/', '.']).nth(1)?.parse().ok();
+        Ok(bucket.list(folder)?.into_iter().filter_map(|file| Some((id_of(&file.name)?, file))).collect())
     }
 
     /// An entry is the segment's id, then those of its mask files, then its map of columns if it has one.
@@ -113,11 +110,13 @@ fn fetch(bucket: &Bucket, id: SegmentId) -> Result<Arc<Segment>> {
     if found.is_none() {
         let spares = BackedUpSegment::files_in(bucket, BackedUpSegment::SPARES)?;
         let mut own = spares.iter().filter(|(of, ..)| *of == id);
-        found = own.find_map(|(_, spare, _)| bucket.get(spare).transpose()).transpose()?;
+        found = own.find_map(|(_, spare)| bucket.get(&spare.name).transpose()).transpose()?;
     }
     let bytes = found.ok_or_else(|| unusable("is missing"))?.bytes;
     let sound = Segment::from_bytes(bytes).ok().filter(|it| it.info().id == id && it.verify().is_ok());
-    sound.map(Arc::new).ok_or_else(|| unusable("is damaged; delete it, and the next backup copies it again"))
+    sound
+        .map(Arc::new)
+        .ok_or_else(|| unusable("is damaged; the next backup copies it again if the cluster still has it"))
 }
 
 /// Each batch would otherwise be sent with the whole dictionary of each of its columns.

@@ -35,7 +35,7 @@ pub use list::{File, Listing, list};
 pub use options::{Format, Options};
 pub use read::debezium::{OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
 pub use reading::Reading;
-pub use store::{Bucket, Found, Places, canonical, is_remote, upload};
+pub use store::{Bucket, Found, Listed, Places, canonical, is_remote, upload};
 pub use survey::{Depth, Survey, survey};
 
 fn bad_file(what: impl std::fmt::Display) -> Error {

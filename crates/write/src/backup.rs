@@ -31,9 +31,15 @@ pub struct Backup {
     pub format: u32,
     pub cluster: uuid::Uuid,
     pub snapshot: u64,
-    /// When it was made, in seconds since 1970, by the clock of the command that made it. Older backups do not say.
+    /// When it was made, in seconds since 1970, by the later of the cluster's clock and the command's. Older backups do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made: Option<u64>,
+    /// The versions that its place kept beside it, since a store's listing may lack one. Older backups do not say.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub kept: BTreeSet<u64>,
+    /// Every other version up to this one had been pruned, whether or not its list was still there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pruned: Option<u64>,
     /// How many workers could copy its files side by side. No place's list has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub workers: Option<usize>,
@@ -131,7 +137,9 @@ impl Backup {
     /// How the id begins of a load that restores a table.
     pub const LOAD_ID: &str = "restored from a backup";
     pub const LIST_FILE: &str = "backup.json";
-    pub const FORMAT: u32 = 9;
+    /// The commands that read only 9 would remove files of the versions that a place keeps.
+    pub const FORMAT: u32 = 10;
+    pub const OLDEST_FORMAT: u32 = 9;
     /// The note of a restore is a staging table of this name, whose column is named after the backup.
     pub const UNFINISHED: &str = "unfinished restore";
 
@@ -383,7 +391,9 @@ impl Writes {
             format: Backup::FORMAT,
             cluster,
             snapshot: snapshot.version,
-            made: None,
+            made: UNIX_EPOCH.elapsed().ok().map(|it| it.as_secs()),
+            kept: BTreeSet::new(),
+            pruned: None,
             workers: Some(snapshot.workers.len()),
             witnessed: None,
             folders: BTreeSet::new(),

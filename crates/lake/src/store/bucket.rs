@@ -4,9 +4,10 @@ use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
-use object_store::{GetOptions, GetRange, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::io::AsyncWriteExt;
 
+use super::http::unanswered_removals;
 use super::{canonical, failure, split, store_of, wait, without_secrets};
 
 /// Each request has a time limit, so a large object goes in pieces.
@@ -20,6 +21,15 @@ pub struct Bucket(String);
 pub struct Found {
     pub bytes: Bytes,
     tag: UpdateVersion,
+}
+
+/// An object as a listing has it.
+pub struct Listed {
+    /// Within the bucket's place, with its folder.
+    pub name: String,
+    pub bytes: u64,
+    /// It changes when the object is written with another content.
+    pub tag: String,
 }
 
 impl From<Bytes> for Found {
@@ -48,25 +58,40 @@ impl Bucket {
         move |error| failure(error).during(&place)
     }
 
-    /// The name and the size of each object in one of its folders.
-    pub fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
+    /// The objects in one of its folders.
+    pub fn list(&self, folder: &str) -> Result<Vec<Listed>> {
         let (store, key) = store_of(&self.place_of(folder))?;
         let objects = wait(store.list_with_delimiter(Some(&key))).map_err(self.failure(folder))?.objects;
-        Ok(objects.into_iter().filter_map(|it| Some((it.location.filename()?.into(), it.size))).collect())
+        let listed = |it: ObjectMeta| {
+            let name = format!("{folder}/{}", it.location.filename()?);
+            Some(Listed {
+                name,
+                bytes: it.size,
+                tag: it.e_tag.unwrap_or_else(|| it.last_modified.to_string()),
+            })
+        };
+        Ok(objects.into_iter().filter_map(listed).collect())
     }
 
     /// `None` if there is no such object.
     pub fn get(&self, name: &str) -> Result<Option<Found>> {
         let (store, key) = store_of(&self.place_of(name))?;
-        let piece = async |start: u64, if_match: Option<String>| {
-            let range = Some(GetRange::Bounded(start..start + PIECE_BYTES));
-            let reply = store.get_opts(&key, GetOptions { range, if_match, ..GetOptions::default() }).await?;
+        let read = async |options: GetOptions| {
+            let reply = store.get_opts(&key, options).await?;
             let about = reply.meta.clone();
             reply.bytes().await.map(|bytes| (bytes, about))
         };
+        let piece = |start: u64, if_match: Option<String>| {
+            let range = Some(GetRange::Bounded(start..start + PIECE_BYTES));
+            read(GetOptions { range, if_match, ..GetOptions::default() })
+        };
         let whole = async {
-            let (first, about) = piece(0, None).await?;
-            let starts = (PIECE_BYTES..about.size).step_by(PIECE_BYTES as usize);
+            let (first, about) = match piece(0, None).await {
+                // An empty object has no range.
+                Err(error) if error.to_string().contains("416 Range") => read(GetOptions::default()).await?,
+                first => first?,
+            };
+            let starts = (first.len() as u64..about.size).step_by(PIECE_BYTES as usize);
             let rest =
                 stream::iter(starts).map(|start| piece(start, about.e_tag.clone())).buffered(PIECES_AT_ONCE);
             let append = async |mut all: Vec<u8>, (bytes, _): (Bytes, _)| {
@@ -82,6 +107,19 @@ impl Bucket {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(self.failure(name)(error)),
         }
+    }
+
+    /// For an object that ought to be there. A gateway can answer 404 for any, so `None` comes only once the store has proved the
+    /// name free, by creating `filler` under it. The caller removes that.
+    pub fn get_or_fill(&self, name: &str, filler: &'static [u8]) -> Result<Option<Found>> {
+        if let Some(found) = self.get(name)? {
+            return Ok(Some(found).filter(|found| found.bytes != filler));
+        }
+        if self.replace(name, None, filler.into())? {
+            return Ok(None);
+        }
+        let why = || format!("the store has {}, and does not give it", self.place_of(name));
+        self.get(name)?.map(Some).ok_or_else(|| Error::transient(Code::StoreUnreachable, why()))
     }
 
     /// The object appears whole or not at all.
@@ -125,8 +163,9 @@ impl Bucket {
         Error::user(Code::BadStore, format!("the store of {} {what}; {advice}", self.0))
     }
 
-    pub fn delete(&self, names: &[String]) -> Result<()> {
-        let (store, _) = store_of(&self.0)?;
+    /// Returns whether the store answered every request. One that it did not, and that was sent again, may arrive at any later time.
+    pub fn delete(&self, names: &[String]) -> Result<bool> {
+        let ((store, _), before) = (store_of(&self.0)?, unanswered_removals());
         let keys: Result<Vec<_>> = names.iter().map(|name| Ok(split(&self.place_of(name))?.1)).collect();
         let mut outcomes = store.delete_stream(stream::iter(keys?).map(Ok).boxed());
         while let Some(outcome) = wait(outcomes.next()) {
@@ -135,6 +174,6 @@ impl Bucket {
                 Err(error) => return Err(self.failure("")(error)),
             }
         }
-        Ok(())
+        Ok(unanswered_removals() == before)
     }
 }

@@ -4,6 +4,7 @@
 //! drops the replies that the client would misread.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
@@ -17,6 +18,13 @@ use super::aws::Profile;
 use super::client::following_no_redirect;
 use super::retry::{is_busy, pauses};
 use crate::odd_keys;
+
+static UNANSWERED_REMOVALS: AtomicU64 = AtomicU64::new(0);
+
+/// How many of this process's requests to remove objects may still be on their way. A gateway's error leaves that open too.
+pub fn unanswered_removals() -> u64 {
+    UNANSWERED_REMOVALS.load(Ordering::Relaxed)
+}
 
 #[derive(Debug, Default)]
 pub struct Connector {
@@ -56,6 +64,12 @@ impl HttpService for Service {
         let mut pauses = pauses();
         loop {
             let outcome = self.attempt(request.clone()).await;
+            let is_answered = |reply: &HttpResponse| {
+                !reply.status().is_server_error() && reply.status() != StatusCode::REQUEST_TIMEOUT
+            };
+            if is_removal(&request) && !outcome.as_ref().is_ok_and(is_answered) {
+                UNANSWERED_REMOVALS.fetch_add(1, Ordering::Relaxed);
+            }
             let is_worth_repeating = match outcome.as_ref().map(HttpResponse::status) {
                 // S3 answers an expired token with the first of these, and a revoked key with the second.
                 Ok(StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN) => {
@@ -116,13 +130,16 @@ fn has_hung(error: &HttpError) -> bool {
     error.kind() == HttpErrorKind::Timeout && !cause.is_some_and(reqwest::Error::is_connect)
 }
 
+fn asks_for(request: &HttpRequest, any_of: &[&str]) -> bool {
+    request.uri().query().unwrap_or_default().split('&').any(|part| any_of.contains(&part))
+}
+
 fn is_listing(request: &HttpRequest) -> bool {
-    request
-        .uri()
-        .query()
-        .unwrap_or_default()
-        .split('&')
-        .any(|part| ["list-type=2", "comp=list"].contains(&part))
+    asks_for(request, &["list-type=2", "comp=list"])
+}
+
+fn is_removal(request: &HttpRequest) -> bool {
+    request.method() == Method::DELETE || asks_for(request, &["delete", "delete=", "comp=batch"])
 }
 
 /// The stores' client would take any other document for an empty last page. A store may send an error so, and a gateway a page.

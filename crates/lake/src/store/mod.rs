@@ -25,7 +25,7 @@ use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
-pub use self::bucket::{Bucket, Found};
+pub use self::bucket::{Bucket, Found, Listed};
 use self::http::{Connector, ListingRefused};
 pub(crate) use self::retry::{CONNECTION_RETRIES, is_busy, pauses};
 

@@ -6,12 +6,13 @@
 //!
 //! - `place`: the files of a folder or a bucket.
 //! - `lease`: keeping two backups out of one bucket, and `objects`: why one that was taken over can do no harm.
-//! - `versions`: the lists, and which are pruned.
+//! - `versions`: the lists, and `pruning`: which of them go, and with which files.
 //! - `save`, `restore`: the two commands.
 
 mod lease;
 mod objects;
 mod place;
+mod pruning;
 mod restore;
 mod save;
 mod versions;

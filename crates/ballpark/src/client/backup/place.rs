@@ -26,7 +26,7 @@ pub(super) enum Place {
 /// A place's segments and mask files, while one backup has it to itself. That removes the files which no list names.
 pub(super) enum Files {
     Folder { store: Box<Store>, _lock: File },
-    Bucket(Objects),
+    Bucket(Box<Objects>),
 }
 
 impl fmt::Display for Place {
@@ -58,6 +58,14 @@ impl Place {
         }
     }
 
+    /// The same for a file that ought to be there. In a bucket, the proof that it is not leaves a filler, to be [removed](Self::remove).
+    pub fn read_surely(&self, name: &str) -> Result<Option<Found>> {
+        match self {
+            Self::Folder(_) => self.read(name),
+            Self::Bucket(bucket) => block_in_place(|| bucket.get_or_fill(name, b"deleted")),
+        }
+    }
+
     /// The file is replaced in one step, and is durable when this returns. Returns false if it is no longer as it was `found`,
     /// which a folder's lock rules out.
     pub fn replace(&self, name: &str, found: Option<&Found>, bytes: Bytes) -> Result<bool> {
@@ -77,12 +85,15 @@ impl Place {
         match self {
             _ if names.is_empty() => Ok(()),
             Self::Folder(dir) => {
-                names.iter().try_for_each(|name| fs::remove_file(dir.join(folder).join(name)))?;
-                Ok(File::open(dir.join(folder))?.sync_all()?)
+                for file in names.iter().map(|name| dir.join(folder).join(name)).filter(|it| it.exists()) {
+                    fs::remove_file(file)?;
+                    File::open(dir.join(folder))?.sync_all()?;
+                }
+                Ok(())
             }
             Self::Bucket(bucket) => {
                 let names = Vec::from_iter(names.iter().map(|name| format!("{folder}/{name}")));
-                block_in_place(|| bucket.delete(&names))
+                block_in_place(|| bucket.delete(&names).map(drop))
             }
         }
     }
@@ -94,7 +105,8 @@ impl Place {
                 .map(|it| Ok(it?.file_name().to_string_lossy().into()))
                 .collect(),
             Self::Bucket(bucket) => {
-                Ok(block_in_place(|| bucket.list(folder))?.into_iter().map(|(name, _)| name).collect())
+                let files = block_in_place(|| bucket.list(folder))?;
+                Ok(files.into_iter().map(|file| file.name[folder.len() + 1..].into()).collect())
             }
         }
     }
@@ -121,7 +133,7 @@ impl Place {
                 Files::Folder { store: Store::open(dir)?.into(), _lock: lock }
             }
             Self::Bucket(bucket) => {
-                Files::Bucket(block_in_place(|| Objects::take(bucket))?.ok_or_else(busy)?)
+                Files::Bucket(block_in_place(|| Objects::take(bucket))?.ok_or_else(busy)?.into())
             }
         }))
     }
@@ -146,7 +158,7 @@ impl Place {
 
 /// The size of each segment and mask file.
 pub(super) fn sizes_in(bucket: &Bucket) -> Result<HashMap<SegmentId, u64>> {
-    Ok(block_in_place(|| files_in(bucket))?.into_iter().map(|(id, _, bytes)| (id, bytes)).collect())
+    Ok(block_in_place(|| files_in(bucket))?.into_iter().map(|(id, file)| (id, file.bytes)).collect())
 }
 
 impl Files {
@@ -157,11 +169,11 @@ impl Files {
         }
     }
 
-    /// Of a file that is there. An object was checked as it was written, and its store guards it from then on. This blocks.
-    pub fn is_sound(&self, id: SegmentId) -> bool {
+    /// Of a file that is there. This blocks.
+    pub fn is_sound(&self, id: SegmentId) -> Result<bool> {
         match self {
-            Self::Folder { store, .. } => store.get(id).ok().flatten().is_some_and(|it| it.verify().is_ok()),
-            Self::Bucket(_) => true,
+            Self::Folder { store, .. } => Ok(matches!(store.get(id), Ok(Some(it)) if it.verify().is_ok())),
+            Self::Bucket(objects) => objects.is_sound(id),
         }
     }
 

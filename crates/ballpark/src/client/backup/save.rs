@@ -16,12 +16,13 @@ use indicatif::{ProgressBar, ProgressFinish};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use reqwest::Method;
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use super::super::connection::{Client, GLANCE, RETRY_PAUSE, send};
 use super::super::digits::thousands;
 use super::place::{Files, Place};
-use super::versions::{file_ids, now};
+use super::pruning::Ageing;
+use super::versions::file_ids;
 use super::{download, list, whole_of};
 
 const DOWNLOADS_AT_ONCE: usize = 4;
@@ -50,13 +51,15 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
     let place = Place::new(&place)?;
     let files = place.lock_to_write()?;
     let mut sound = HashSet::new();
-    let (backup, failure) = loop {
+    let (backup, pruning, failure) = loop {
         let (earlier, earlier_file) = place.newest()?.unzip();
         files.require_still_alone()?;
         let mut backup = list(client).await?;
+        let ageing = Ageing::new(&backup, earlier.as_ref(), keep_days);
         let restores = std::mem::take(&mut backup.unfinished_restores);
         require_own_place(client, &place, (&backup, earlier.as_ref()), moved)?;
-        let versions = earlier.iter().map(|it| it.snapshot).chain(place.earlier(None)?).collect_vec();
+        let versions =
+            earlier.iter().map(|it| it.snapshot).chain(place.earlier(earlier.as_ref())?).collect_vec();
         let is_from_here =
             |of: &String| versions.iter().any(|&version| Backup::identity_of(backup.cluster, version) == *of);
         if let Some((note, _)) = restores.into_iter().find(|(_, of)| is_from_here(of)) {
@@ -65,7 +68,8 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
         }
         // What a backup that failed has left may be all that fills the disk. In a bucket, a list of it may yet arrive.
         if let Place::Folder(_) = place {
-            place.prune(&files, earlier.as_ref(), &backup, keep_days)?;
+            let newest = earlier.as_ref().unwrap_or(&backup);
+            place.prune(&files, place.pruning(earlier.as_ref(), newest, ageing)?, &backup)?;
         }
         let copied = tokio::select! {
             copied = copy_all(client, &backup, &files, &mut sound) => copied,
@@ -78,13 +82,19 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
             Err(error) => return Err(error),
         };
         require_files(&place, &files, &backup)?;
-        (backup.made, backup.workers) = (Some(now()), None);
+        (backup.format, backup.made, backup.workers) = (Backup::FORMAT, Some(ageing.made), None);
+        let pruning = place.pruning(earlier.as_ref(), &backup, ageing)?;
+        (backup.kept, backup.pruned) = (pruning.kept.clone(), pruning.pruned);
         // If a backup that was paused has added its version meanwhile, this one has to follow that.
         if place.add(&files, &backup, earlier.as_ref().zip(earlier_file.as_ref()))? {
-            break (backup, failure);
+            break (backup, pruning, failure);
         }
     };
-    let versions = place.prune(&files, Some(&backup), &backup, keep_days)?;
+    if let Files::Bucket(objects) = &*files {
+        block_in_place(|| objects.note_sound(&file_ids(&backup)?))?;
+    }
+    place.prune(&files, pruning, &backup)?;
+    let versions = 1 + backup.kept.len();
     let rows = thousands(backup.tables.iter().map(|table| table.rows).sum::<u64>());
     println!("Backed up {} tables and {rows} rows, as of snapshot {}.", backup.tables.len(), backup.snapshot);
     if versions > 1 {
@@ -114,7 +124,7 @@ fn require_own_place(
         let advice = "to back up another, set BALLPARK_URL and BALLPARK_TOKEN";
         return Err(Error::user(Code::BadRequest, format!("the embedded cluster has no tables; {advice}")));
     }
-    if earlier.is_none() && !place.earlier(None)?.is_empty() {
+    if earlier.is_none() && !place.listed()?.is_empty() {
         let advice = format!("copy the last of its versions to {}, or choose another", Backup::LIST_FILE);
         return Err(Error::user(Code::BadBackup, format!("{place} has lost its newest list; {advice}")));
     }
@@ -189,14 +199,13 @@ async fn copy_all(
     let bar = ProgressBar::new(due.len() as u64).with_finish(ProgressFinish::AndClear);
     let mut unread = Unread::new();
     if let Files::Bucket(objects) = &**files {
-        due.retain(|(id, _)| !there.contains(id));
-        bar.set_length(due.len() as u64);
-        let (with_spares, plain): (Due, Due) = due.iter().partition(|(id, _)| objects.needs_spare(*id));
+        let (rest, plain): (Due, Due) =
+            due.iter().partition(|(id, _)| there.contains(id) || objects.needs_spare(*id));
         match have_workers_copy(client, backup, &objects.bucket, &plain, &bar).await {
             Err(error) if error.code == Code::Forbidden => {
                 eprintln!("The files go through this machine, since {}.", error.message)
             }
-            outcome => (unread, due) = (outcome?, with_spares),
+            outcome => (unread, due) = (outcome?, rest),
         }
     }
     let unread = Mutex::new(unread);
@@ -224,7 +233,7 @@ async fn copy(
     files: Arc<Files>,
 ) -> Result<()> {
     let checked = files.clone();
-    if is_there && spawn_blocking(move || checked.is_sound(id)).await.map_err(Error::bug)? {
+    if is_there && spawn_blocking(move || checked.is_sound(id)).await.map_err(Error::bug)?? {
         return Ok(());
     }
     let bytes = download(client, &["backup", &snapshot.to_string(), &id.to_string()]).await?;

@@ -1,11 +1,9 @@
-//! The lists of a backup's versions, and which of them are pruned.
+//! The lists of a backup's versions.
 //!
-//! The newest is `backup.json`, as in a place of an earlier release. Before it is replaced, it is copied to `versions/`, under the
-//! number of its snapshot. A version is pruned once the one *after* it is old enough. So a place always reaches that far back,
-//! and neither a long pause nor a clock that jumps can leave it with only the version that was just made.
+//! The newest is `backup.json`. Before it is replaced, it is copied to `versions/`, under the number of its snapshot. It also says
+//! which of those are kept and which are pruned, so that neither a listing that lags nor a list that arrives late can change that.
 
-use std::collections::HashSet;
-use std::time::UNIX_EPOCH;
+use std::collections::BTreeSet;
 
 use arrow::temporal_conversions::timestamp_s_to_datetime;
 use ballpark_cluster::{BackedUpTable, Backup};
@@ -19,16 +17,11 @@ use super::super::digits::thousands;
 use super::super::status::section;
 use super::place::{Files, Place};
 
-const FOLDER: &str = "versions";
+pub(super) const FOLDER: &str = "versions";
 /// A field of a list, which covers all its others. Earlier releases did not write it.
 const CHECKSUM: &str = "checksum";
-const DAY_SECONDS: u64 = 86_400;
 
-pub(super) fn now() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
-
-fn file_name(version: u64) -> String {
+pub(super) fn file_name(version: u64) -> String {
     format!("{version}.json")
 }
 
@@ -45,23 +38,35 @@ impl Place {
 
     /// The newest, unless another is named.
     pub fn version(&self, version: Option<u64>) -> Result<Backup> {
-        if let Some(version) = version
-            && self.newest().ok().flatten().is_none_or(|(newest, _)| newest.snapshot != version)
-        {
-            let absent = || format!("{self} has no version {version}; --list shows those that it has");
-            let list = self.list(&format!("{FOLDER}/{}", file_name(version)))?;
-            return list.ok_or_else(|| Error::user(Code::BadBackup, absent()));
-        }
-        let absent =
-            || Error::user(Code::BadBackup, format!("{self}/{}: there is no backup here", Backup::LIST_FILE));
-        self.list(Backup::LIST_FILE)?.ok_or_else(absent)
+        let newest = self.list(Backup::LIST_FILE);
+        let absent = |message| Error::user(Code::BadBackup, message);
+        let Some(version) = version else {
+            return newest?
+                .ok_or_else(|| absent(format!("{self}/{}: there is no backup here", Backup::LIST_FILE)));
+        };
+        let list = match newest.ok().flatten() {
+            Some(newest) if newest.snapshot == version => Some(newest),
+            Some(newest) if has_pruned(&newest, version) => None,
+            _ => self.list(&format!("{FOLDER}/{}", file_name(version)))?,
+        };
+        let list = list.filter(|list| list.snapshot == version);
+        list.ok_or_else(|| absent(format!("{self} has no version {version}; --list shows those that it has")))
     }
 
-    /// The numbers of the versions before the `newest`, in order.
-    pub fn earlier(&self, newest: Option<u64>) -> Result<Vec<u64>> {
-        let numbers =
-            self.names_in(FOLDER)?.into_iter().filter_map(|name| name.strip_suffix(".json")?.parse().ok());
-        Ok(numbers.filter(|&number| Some(number) != newest).sorted().collect())
+    /// The numbers of the lists in `versions/`, as far as a listing shows them.
+    pub fn listed(&self) -> Result<BTreeSet<u64>> {
+        let names = self.names_in(FOLDER)?.into_iter();
+        Ok(names.filter_map(|name| name.strip_suffix(".json")?.parse().ok()).collect())
+    }
+
+    /// The numbers of the versions that are kept beside the `newest`.
+    pub fn earlier(&self, newest: Option<&Backup>) -> Result<BTreeSet<u64>> {
+        let mut numbers = self.listed()?;
+        if let Some(newest) = newest {
+            numbers.extend(&newest.kept);
+            numbers.retain(|&number| number != newest.snapshot && !has_pruned(newest, number));
+        }
+        Ok(numbers)
     }
 
     /// Makes this the newest version. It takes the place of the `newest` one if that is of the same snapshot.
@@ -82,52 +87,10 @@ impl Place {
         self.replace(Backup::LIST_FILE, newest.map(|(_, file)| file), list.into())
     }
 
-    /// Removes the versions that are too old, and then the files that neither another version nor the `coming` one has.
-    /// Returns how many versions stay.
-    pub fn prune(
-        &self,
-        files: &Files,
-        newest: Option<&Backup>,
-        coming: &Backup,
-        keep_days: u32,
-    ) -> Result<usize> {
-        let mut listed = HashSet::new();
-        for backup in newest.into_iter().chain([coming]) {
-            listed.extend(file_ids(backup)?);
-        }
-        let is_old = |made: u64| made + u64::from(keep_days) * DAY_SECONDS <= now();
-        let (mut next_made, mut pruned, mut are_all_read) = (newest.and_then(|it| it.made), Vec::new(), true);
-        let earlier = self.earlier(newest.map(|it| it.snapshot))?;
-        for &version in earlier.iter().rev() {
-            if next_made.is_some_and(is_old) {
-                pruned.push(file_name(version));
-                continue;
-            }
-            match self.list(&format!("{FOLDER}/{}", file_name(version))) {
-                Ok(None) => {}
-                Ok(Some(backup)) => {
-                    listed.extend(file_ids(&backup)?);
-                    next_made = backup.made.or(next_made);
-                }
-                Err(error) if error.code == Code::BadBackup => {
-                    eprintln!("warning: no file is removed until this list is mended or deleted: {error}");
-                    are_all_read = false;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        files.require_still_alone()?;
-        self.remove(FOLDER, &pruned)?;
-        if are_all_read {
-            files.keep_only(&listed)?;
-        }
-        Ok(1 + earlier.len() - pruned.len())
-    }
-
     /// A table of the versions, the newest first.
     pub fn describe(&self) -> Result<String> {
         let newest = self.version(None);
-        let earlier = self.earlier(newest.as_ref().ok().map(|it| it.snapshot))?;
+        let earlier = self.earlier(newest.as_ref().ok())?;
         if earlier.is_empty() {
             newest.as_ref().map_err(Clone::clone)?;
         }
@@ -153,11 +116,11 @@ impl Place {
         self.read(name)?.map(|file| self.parse(name, &file.bytes)).transpose()
     }
 
-    fn parse(&self, name: &str, bytes: &[u8]) -> Result<Backup> {
+    pub fn parse(&self, name: &str, bytes: &[u8]) -> Result<Backup> {
         let unusable =
             |why: &dyn std::fmt::Display| Error::user(Code::BadBackup, format!("{self}/{name}: {why}"));
         let mut list: serde_json::Value = serde_json::from_slice(bytes).map_err(|error| unusable(&error))?;
-        if list["format"] != Backup::FORMAT {
+        if (Backup::OLDEST_FORMAT..=Backup::FORMAT).all(|format| list["format"] != format) {
             let (theirs, ours) = (&list["format"], Backup::FORMAT);
             return Err(unusable(&format!("it is in format {theirs}, and this Ballpark reads {ours}")));
         }
@@ -168,6 +131,10 @@ impl Place {
         }
         serde_json::from_value(list).map_err(|error| unusable(&error))
     }
+}
+
+fn has_pruned(newest: &Backup, version: u64) -> bool {
+    Some(version) <= newest.pruned && !newest.kept.contains(&version)
 }
 
 fn checksum(list: &serde_json::Value) -> String {
