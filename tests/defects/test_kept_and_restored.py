@@ -330,7 +330,6 @@ def test_JO07_a_restore_does_not_open_a_schema_that_the_new_cluster_has_closed(u
     assert not can_read(other, "hr.pay", issue(other, "bob"))
 
 
-@pytest.mark.xfail(reason="JO08")
 def test_JO08_a_removal_that_timed_out_takes_no_file_of_a_later_version(up, store):
     cluster, variables = up(SMALL), {**store.variables, "AWS_TIMEOUT": "2s"}
     cluster.load("t", "SELECT i AS id FROM range(1000) r(i)")
@@ -398,7 +397,6 @@ def test_JO11_a_restore_that_is_given_up_leaves_no_deleted_keys_for_the_next_tab
         assert other.sql("SELECT id FROM t ORDER BY id") == [[1], [2]]
 
 
-@pytest.mark.xfail(reason="JO12")
 def test_JO12_one_backup_by_a_clock_that_is_behind_does_not_get_the_earlier_versions_pruned(up, tmp_path):
     cluster, (variables, switch) = up(SMALL), fault("CLOCK_BEHIND", tmp_path)
     for table in "customers", "lanes":
@@ -476,7 +474,6 @@ def test_JO15_earlier_versions_are_spread_over_the_zones_like_any_rows(up):
     cluster.check("SELECT COUNT(*), SUM(id) FROM t")
 
 
-@pytest.mark.xfail(reason="JO16")
 def test_JO16_a_restore_of_a_named_version_never_brings_a_later_one(up, store):
     cluster, place = up(SMALL), "s3://lake/backup"
     cluster.sql("CREATE TABLE t AS SELECT 0 AS n")

@@ -335,7 +335,6 @@ def back_up_and_drop(cluster, store, place):
     return json.loads(store.objects[f"{place}/backup.json"])["snapshot"]
 
 
-@pytest.mark.xfail(reason="JP08")
 def test_JP08_one_404_for_a_listed_version_does_not_cost_it_its_files(up, store):
     cluster = up(SMALL)
     for place, reply in [("control", (502, b"Bad Gateway", {})), ("nightly", (404, b"404 page not found", {}))]:
@@ -351,7 +350,6 @@ def test_JP08_one_404_for_a_listed_version_does_not_cost_it_its_files(up, store)
         store.succeeds(cluster, "restore", f"s3://vault/{place}", "customers", "--version", number)
 
 
-@pytest.mark.xfail(reason="JP09")
 def test_JP09_a_listing_that_lags_does_not_cost_the_last_version_its_files(up, store):
     cluster = up(SMALL)
     for place, lag in [("control", 0), ("nightly", 5)]:
@@ -366,7 +364,6 @@ def test_JP09_a_listing_that_lags_does_not_cost_the_last_version_its_files(up, s
 # Requests to a store
 
 
-@pytest.mark.xfail(reason="JP10")
 def test_JP10_a_folder_that_was_copied_to_a_bucket_takes_the_next_backup(up, store):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
