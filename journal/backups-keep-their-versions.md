@@ -51,8 +51,7 @@ The lists keep their format. A successor writes the usual name too, so an earlie
 **What is left.**
 
 - A killed removal's notice stays in `removals/`. It may be deleted while no backup runs or is paused.
-- A late copy to `versions/` can bring back the list of a version that `--keep-days 0` has just pruned. A restore of that fails for a missing file, and the next such backup prunes it again.
-- A removal that timed out, and was sent again with success, is taken never to arrive afterwards. A backup of an earlier release writes no notice.
+- Later fixes: [a missing reply or a late list](bugs/a-missing-reply-pruned-a-version.md), [a removal that timed out](bugs/a-removal-that-arrived-late.md), [a wrong clock](bugs/one-clock-pruned-a-backup.md) and [an earlier command](bugs/an-earlier-command-pruned-versions.md).
 - A list goes in one request, since the crate has no condition on an upload in parts. A very long one on a slow link needs a higher `AWS_TIMEOUT`.
 - All this ran only against a mock of S3.
 

@@ -210,10 +210,13 @@ def test_no_change_overshoots_the_quota(connect: Connect, cluster: Cluster, tmp_
 
 def test_a_load_that_misspells_its_schema_makes_no_public_table(db: psycopg.Connection, cluster: Cluster) -> None:
     loader = ballpark.Client(cluster.urls, cluster.tokens["loader"])
-    for name in ("Private.bid", "ballpark.private.bid", '"private"."bid"', "S.bid", "ballpark.s.bid"):
+    for name in ("Private.bid", "other.private.bid", "S.bid", "ballpark.S.bid"):
         with pytest.raises(ballpark.Error, match=r"load into (private|s)\.bid"):
             loader.load(name, {"x": [1]})
     assert column(db, "SHOW TABLES") == ["s.t", "t"]
+    for name in ("ballpark.private.bid", '"private"."bid"'):
+        loader.load(name, {"x": [1]})
+    assert column(db, "SHOW TABLES") == ["private:loader.bid", "s.t", "t"]
 
 
 def test_a_table_that_is_hidden_is_replaced_only_by_its_full_name(db: psycopg.Connection) -> None:

@@ -55,7 +55,6 @@ def feed(cluster, table, *changes):
     client.load(table, columns, primary_key="id", version_column="version", operation_column="op")
 
 
-@pytest.mark.xfail(reason="JC01")
 def test_JC01_a_grant_on_the_schema_public_opens_no_later_schema(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -139,7 +138,6 @@ def test_JC05_a_time_of_describe_history_names_that_version_in_any_zone(up):
             assert db.execute(f"SELECT fee FROM tariffs AT (TIMESTAMP => '{made}')").fetchall() == [(20,)], zone
 
 
-@pytest.mark.xfail(reason="JC06")
 def test_JC06_a_table_that_its_schema_closes_gets_no_reader_by_a_renaming(up):
     cluster = up(ONE)
     ada, etl = user(cluster, "ada"), user(cluster, "etl", "loader")
@@ -154,7 +152,6 @@ def test_JC06_a_table_that_its_schema_closes_gets_no_reader_by_a_renaming(up):
         assert attempt(cluster, "SELECT * FROM hr.headcount", ada) is None, table
 
 
-@pytest.mark.xfail(reason="JC07")
 def test_JC07_a_revoke_on_the_deleted_keys_holds_or_is_refused(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -179,7 +176,6 @@ def test_JC08_a_deleted_key_stays_deleted_after_a_delete_of_all_rows(up):
         assert cluster.sql(f"SELECT id FROM {table}") == [], table
 
 
-@pytest.mark.xfail(reason="JC09")
 def test_JC09_an_admins_copy_of_a_users_private_table_is_closed(up):
     cluster = up(ONE)
     ada, bo = user(cluster, "ada"), user(cluster, "bo")
@@ -190,7 +186,6 @@ def test_JC09_an_admins_copy_of_a_users_private_table_is_closed(up):
         assert attempt(cluster, f"SELECT * FROM {copy}_copy", bo) is None, source
 
 
-@pytest.mark.xfail(reason="JC10")
 def test_JC10_a_view_shows_no_hidden_column_that_is_renamed_to_one_of_its_own(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -202,7 +197,6 @@ def test_JC10_a_view_shows_no_hidden_column_that_is_renamed_to_one_of_its_own(up
     assert attempt(cluster, "SELECT note FROM roster", ada) != [["secret"]]
 
 
-@pytest.mark.xfail(reason="JC11")
 @pytest.mark.parametrize(
     "change",
     ["RESTORE TABLE events TO VERSION AS OF {}", "CREATE OR REPLACE TABLE events AS SELECT * FROM events"],
@@ -220,7 +214,6 @@ def test_JC11_a_query_of_an_open_table_outlasts_its_restore_or_replacement(up, c
         assert attempt(cluster, sql, ada, resume=first["resume"]) == last["rows"], f"a schema is closed: {is_closed}"
 
 
-@pytest.mark.xfail(reason="JC12")
 def test_JC12_somebody_who_is_shut_out_is_shown_no_projections(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -290,7 +283,6 @@ def test_JC15_asyncpg_copies_the_times_that_it_has_read(up):
     assert cluster.sql("SELECT COUNT(*) FROM more_docks") == [[2]]
 
 
-@pytest.mark.xfail(reason="JC16")
 def test_JC16_a_revoke_of_all_on_a_schema_closes_it_or_is_refused(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -317,7 +309,6 @@ def test_JC17_the_deleted_keys_of_a_private_table_keep_to_its_quota(up):
         ), operation
 
 
-@pytest.mark.xfail(reason="JC18")
 def test_JC18_dbt_builds_a_model_again_after_a_reader_is_revoked(up):
     cluster = up(ONE)
     dbt = user(cluster, "dbt", "loader")
@@ -362,7 +353,6 @@ def test_JC19_a_parameter_that_is_stored_has_its_columns_type(up, change):
         assert cluster.sql("SELECT fee FROM tariffs") == [[value]]
 
 
-@pytest.mark.xfail(reason="JC20")
 def test_JC20_a_view_of_columns_tells_nothing_of_a_deleted_value(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -478,7 +468,6 @@ def test_JC24_an_export_keeps_instants_as_instants(up):
         assert cluster.duckdb.execute(same).fetchall() == [(1,)], zone
 
 
-@pytest.mark.xfail(reason="JC25")
 def test_JC25_no_copy_commits_once_its_user_has_lost_the_group_that_reads_its_source(up):
     cluster = up(ONE)
     tokens = cluster.dir / "credentials/tokens"

@@ -56,7 +56,6 @@ def freight(cluster):
 # Faults
 
 
-@pytest.mark.xfail(reason="JU01")
 def test_JU01_a_restore_as_a_private_table_does_not_publish_later_private_loads(up, tmp_path):
     cluster = up(ONE)
     ada, bob = user(cluster, "ada", "loader"), user(cluster, "bob")
@@ -68,7 +67,6 @@ def test_JU01_a_restore_as_a_private_table_does_not_publish_later_private_loads(
     assert cluster.sql("SELECT rate FROM private.bid", token=ada) == [[777]]
 
 
-@pytest.mark.xfail(reason="JU02")
 def test_JU02_an_admins_copy_of_an_analysts_private_bid_is_not_open_to_all(up):
     cluster = up(ONE)
     ada, bob = user(cluster, "ada"), user(cluster, "bob")
@@ -239,7 +237,6 @@ def test_JU16_pandas_writes_a_new_table_with_to_sql(up):
     assert cluster.sql("SELECT SUM(rate) FROM rates") == [[2134.5]]
 
 
-@pytest.mark.xfail(reason="JU17")
 @pytest.mark.parametrize("name", ['"private:ada".bid', "public.rates"])
 def test_JU17_a_table_is_restored_by_the_name_that_sql_has_for_it(up, tmp_path, name):
     cluster = up(ONE)

@@ -278,7 +278,6 @@ def test_JO03_retiring_workers_that_are_paused_do_not_leave_with_the_last_copies
     cluster.check("SELECT COUNT(*), SUM(id) FROM t")
 
 
-@pytest.mark.xfail(reason="JO04")
 def test_JO04_a_table_that_is_restored_under_a_used_name_gets_no_new_reader(up, tmp_path):
     cluster = up(SMALL)
     for table, readers in ("payroll", "hr"), ("minutes", "board"):
@@ -292,7 +291,6 @@ def test_JO04_a_table_that_is_restored_under_a_used_name_gets_no_new_reader(up, 
     assert not can_read(cluster, "scratch", issue(cluster, "bob", "hr"))
 
 
-@pytest.mark.xfail(reason="JO05")
 def test_JO05_a_restore_under_another_name_does_not_open_a_table_that_has_since_been_closed(up, tmp_path):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE customers AS SELECT 1 AS secret")
@@ -303,7 +301,6 @@ def test_JO05_a_restore_under_another_name_does_not_open_a_table_that_has_since_
     assert not can_read(cluster, "customers_on_monday", issue(cluster, "bob"))
 
 
-@pytest.mark.xfail(reason="JO06")
 def test_JO06_a_restore_of_another_table_is_not_taken_for_the_rest_of_one_that_was_broken_off(up, tmp_path):
     cluster = up(SMALL)
     for table in "lanes", "payroll":
@@ -316,7 +313,6 @@ def test_JO06_a_restore_of_another_table_is_not_taken_for_the_rest_of_one_that_w
     assert not can_read(cluster, "scratch", issue(cluster, "bob"))
 
 
-@pytest.mark.xfail(reason="JO07")
 def test_JO07_a_restore_does_not_open_a_schema_that_the_new_cluster_has_closed(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     for each in cluster, other:
@@ -348,7 +344,6 @@ def test_JO08_a_removal_that_timed_out_takes_no_file_of_a_later_version(up, stor
     cluster.run("restore", "s3://lake/backup", "t", "--as", "restored", env=variables)
 
 
-@pytest.mark.xfail(reason="JO09")
 def test_JO09_a_backup_is_restored_whatever_the_quota_for_private_tables(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     cluster.sql("CREATE TABLE private.notes AS SELECT 1 AS id")
@@ -360,7 +355,6 @@ def test_JO09_a_backup_is_restored_whatever_the_quota_for_private_tables(up, tmp
     assert other.sql("SELECT * FROM private.notes, quotes") == [[1, 2]]
 
 
-@pytest.mark.xfail(reason="JO10")
 def test_JO10_a_restore_that_was_broken_off_is_finished_by_the_same_command_after_the_next_backup(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     for table in "credits", "debits":
@@ -524,7 +518,6 @@ def test_JO18_segments_are_split_after_a_growth_though_a_projections_partner_kee
         updating.join()
 
 
-@pytest.mark.xfail(reason="JO19")
 @pytest.mark.parametrize("how", ["by_name", "closed_by_default"])
 def test_JO19_a_schema_that_was_closed_is_restored_closed(up, tmp_path, how):
     cluster, other = up(SMALL), up(SMALL)

@@ -80,7 +80,9 @@ def test_a_list_that_is_neither_listed_nor_given_keeps_its_files_until_it_is_rea
 def test_a_command_whose_clock_is_ahead_prunes_nothing(cluster, tmp_path):  # noqa: F811
     place, library = tmp_path / "backup", tmp_path / "ahead.so"
     source = FAULTS.replace("tv_sec -=", "tv_sec +=")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-", "-ldl"], input=source, text=True, check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-", "-ldl"], input=source, text=True, check=True
+    )
     made = back_up_days(cluster, place, 2)
     for rows in 3, 4:
         remake(cluster, "t", rows)

@@ -1140,7 +1140,7 @@ def test_a_name_with_capitals_escapes_neither_a_revoke_nor_a_limit_that_was_writ
     cluster = up(ONE)
     cluster.sql("REVOKE SELECT ON Payroll FROM PUBLIC")
     file = cluster.load("other", "SELECT 1 AS id")
-    for name in ["Payroll", "public.payroll"]:
+    for name in ["Payroll", "public.Payroll"]:
         assert "load into payroll" in cluster.run("load", name, file, check=False).stderr
     token = cluster.issue("Ada")
     eventually(lambda: ask(cluster, "SELECT 1", token) == [[1]])

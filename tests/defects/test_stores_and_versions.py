@@ -205,7 +205,6 @@ def load_noise(cluster, rows):
 # Restoring from a backup
 
 
-@pytest.mark.xfail(reason="JP01")
 def test_JP01_a_table_that_is_restored_under_another_name_is_as_closed_as_its_original(up):
     cluster = up(SMALL)
     reader, place = cluster.issue("rea"), cluster.folder / "backup"
@@ -219,7 +218,6 @@ def test_JP01_a_table_that_is_restored_under_another_name_is_as_closed_as_its_or
         assert rows_unless_refused(cluster, f"SELECT pay FROM {table}_on_monday", token=reader) is None, table
 
 
-@pytest.mark.xfail(reason="JP02")
 def test_JP02_a_table_that_is_restored_as_private_is_private(up):
     cluster = up(SMALL)
     reader, place = cluster.issue("rea"), cluster.folder / "backup"

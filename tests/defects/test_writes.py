@@ -557,7 +557,7 @@ def test_a_load_makes_no_second_table_of_a_name_that_sql_takes_for_another(up, t
     file = parquet(cluster, "a.parquet", ids(0, 5))
     cluster.run("load", "public.orders", file)
     cluster.run("load", "orders", file)
-    for name in ["Orders", "PUBLIC.orders", '"orders"']:
+    for name in ["Orders", "PUBLIC.orders"]:
         for flags in [[], ["--replace"]]:
             assert "load into orders" in cluster.run("load", name, file, *flags, check=False).stderr
     with pytest.raises(ballpark.Error, match="load into orders"):
@@ -565,7 +565,7 @@ def test_a_load_makes_no_second_table_of_a_name_that_sql_takes_for_another(up, t
     cluster.run("backup", tmp_path / "backup")
     restored = up("--workers 1")
     restored.run("restore", tmp_path / "backup")
-    assert tables(restored) == tables(cluster) == {"orders": 5, "public.orders": 5}
+    assert tables(restored) == tables(cluster) == {"orders": 10}
 
 
 @pytest.mark.parametrize("verb", ["DELETE FROM t", "UPDATE t SET email = NULL"])
@@ -634,9 +634,10 @@ def test_a_load_makes_no_second_table_of_a_name_that_is_quoted_as_sql_needs_it(u
     cluster = up("--workers 1")
     file = parquet(cluster, "a.parquet", ids(0, 5))
     cluster.run("load", "Mixed", file)
-    for name in ['"Mixed"', "`Mixed`", '"public"."Mixed"', 'ballpark.public."Mixed"']:
-        assert "load into Mixed" in cluster.run("load", name, file, check=False).stderr
-    assert tables(cluster) == {"Mixed": 5}
+    for name in ['"Mixed"', '"public"."Mixed"', 'ballpark.public."Mixed"']:
+        cluster.run("load", name, file)
+    assert "load into Mixed" in cluster.run("load", "`Mixed`", file, check=False).stderr
+    assert tables(cluster) == {"Mixed": 20}
 
 
 @pytest.mark.parametrize("path", ["source/../source", "link"])

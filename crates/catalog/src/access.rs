@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::exposure::narrowed;
 use crate::names::{PUBLIC_SCHEMA, all_tables_in, personal_schema_of, schema_granted_by, schema_grants_of};
 use crate::privileges::{WriteGrant, Writers};
 use crate::revision::{is_staged_by_a_load, staged_for};
@@ -25,7 +26,7 @@ pub const QUERY_HISTORY: &str = "query_history";
 const MOST_SAVED_BYTES_EACH: usize = 256 << 10;
 const LARGEST: &str = "\n-- ballpark.saved.largest ";
 
-type Grantees = BTreeSet<String>;
+pub type Grantees = BTreeSet<String>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Access {
@@ -119,7 +120,7 @@ pub enum AccessChange {
     },
     /// Whatever this cluster has already been told stands.
     Restore(BackedUpAccess),
-    /// Closes each of these to all but its readers, unless it has been closed by name here.
+    /// Closes each of these to all but its readers, unless it has been closed by name here. It is only read, in earlier entries.
     RestoreReaders(BTreeMap<String, Grantees>),
     GrantWrites(WriteGrant),
     /// Gives or takes CREATE on the schemas that its `relations` stand for.
@@ -128,6 +129,10 @@ pub enum AccessChange {
         grantees: Vec<String>,
         gives: bool,
     },
+    /// Leaves each name only those of its readers who are of this audience.
+    Narrow(BTreeMap<String, Grantees>),
+    /// Gives the schema `public` grants apart from those on all tables. In an entry before this one, a grant on it is one on those.
+    SetPublicApart,
 }
 
 /// An [`Access`] as JSON can hold it, which has only text for keys, and no infinity.
@@ -206,6 +211,20 @@ impl BackedUpAccess {
         self.writers.named.extend(tables.map(|name| (name.clone(), own.of(name).clone())));
     }
 
+    /// Leaves each of its names only the readers that the name has in a cluster with these grants too.
+    pub fn narrow_to(&mut self, own: &Access) {
+        let mut own = own.clone();
+        self.schemas.keys().for_each(|schema| own.set_apart(schema));
+        for (name, readers) in &mut self.readers {
+            *readers = narrowed(readers, own.readers_of(name));
+        }
+    }
+
+    /// Of those tables of a schema that have no grants of their own.
+    pub fn readers_in(&self, schema: &str) -> &Grantees {
+        self.readers.get(&all_tables_in(schema)).unwrap_or(&self.default_readers)
+    }
+
     /// The names that are closed, whether or not anything bears them, each with its readers.
     pub fn closed(&self) -> impl Iterator<Item = (&String, &Grantees)> {
         self.readers.iter().filter(|(_, readers)| !readers.contains(PUBLIC))
@@ -241,13 +260,17 @@ impl Access {
         if personal_schema_of(relation).is_some() {
             return &NOBODY;
         }
-        let of_schema = || self.readers.get(&schema_grants_of(relation)?);
+        let of_schema = || schema_grants_of(relation).find_map(|it| self.readers.get(&it));
         self.named_readers(relation).or_else(of_schema).unwrap_or(&self.default_readers)
     }
 
     /// A new schema starts from the grants on all tables, unless its name has some from before.
     pub(crate) fn add_schema(&mut self, name: &str, creators: Grantees) {
         self.schemas.creators.entry(name.into()).or_insert(creators);
+        self.set_apart(name);
+    }
+
+    fn set_apart(&mut self, name: &str) {
         self.readers.entry(all_tables_in(name)).or_insert_with(|| self.default_readers.clone());
         self.writers.named.entry(all_tables_in(name)).or_insert_with(|| self.writers.default.clone());
     }
@@ -314,36 +337,11 @@ impl Access {
         }
     }
 
-    /// Grants outlive their tables, so those of the new name may have been meant for another.
-    pub fn require_no_new_readers(&self, old: &str, new: &str) -> Result<()> {
-        let (Some(now), Some(then)) = (self.named_readers(old), self.readers.get(new)) else { return Ok(()) };
-        if now.contains(PUBLIC) || then.is_subset(now) {
-            return Ok(());
-        }
-        let what = format!("the name {new} has grants of its own, to some who may not read {old}");
-        Err(Error::user(
-            Code::BadRequest,
-            format!("{what}; revoke those, or grant them {old} first, as SHOW GRANTS has them"),
-        ))
-    }
-
-    /// The changes that leave a new table only those of its name's readers who may read all its `sources`.
-    pub fn closing_copy<'a>(
-        &self,
-        copy: &str,
-        sources: impl IntoIterator<Item = &'a String>,
-    ) -> Vec<AccessChange> {
-        let before = self.readers_of(copy);
-        let all = sources.into_iter().map(|source| self.readers_of(source)).chain([before]);
-        let closed = all.filter(|readers| !readers.contains(PUBLIC)).cloned();
-        let Some(after) = closed.reduce(|a, b| &a & &b) else { return Vec::new() };
-        let changes = [(before - &after, false), (&after - before, true)].into_iter();
-        let grant = |(grantees, may_read)| AccessChange::Grant {
-            relations: vec![copy.into()],
-            grantees: Vec::from_iter(grantees),
-            may_read,
-        };
-        changes.filter(|(grantees, _)| !grantees.is_empty()).map(grant).collect()
+    /// What must come before a change that names the schema `public`, or it would reach the schemas to come.
+    pub(crate) fn setting_public_apart(&self, change: &AccessChange) -> Option<AccessChange> {
+        let public = all_tables_in(PUBLIC_SCHEMA);
+        let is_apart = self.readers.contains_key(&public) && self.writers.named.contains_key(&public);
+        (change.names()?.0.contains(&public) && !is_apart).then_some(AccessChange::SetPublicApart)
     }
 
     pub fn check(&self, change: &AccessChange) -> Result<()> {
@@ -368,7 +366,7 @@ impl Access {
                 };
                 for name in self.changed_by(relations, *may_read) {
                     let so_far = self.readers_of(&name).clone();
-                    match name == all_tables_in(PUBLIC_SCHEMA) {
+                    match name == all_tables_in(PUBLIC_SCHEMA) && !self.readers.contains_key(&name) {
                         true => edit(&mut self.default_readers),
                         false => edit(self.readers.entry(name).or_insert(so_far)),
                     }
@@ -404,6 +402,18 @@ impl Access {
             }
             AccessChange::Unsave { owner, name } => self.unsave(owner, name),
             AccessChange::Restore(backup) => self.restore(backup.clone()),
+            AccessChange::SetPublicApart => self.set_apart(PUBLIC_SCHEMA),
+            AccessChange::Narrow(audiences) => {
+                let wanted = audiences.iter().map(|(name, it)| (name, narrowed(self.readers_of(name), it)));
+                let mut wanted = Vec::from_iter(wanted);
+                // A table gets grants of its own only where those of its schema will not do.
+                wanted.sort_by_key(|(name, _)| schema_granted_by(name).is_none());
+                for (name, readers) in wanted {
+                    if *self.readers_of(name) != readers {
+                        self.readers.insert(name.clone(), readers);
+                    }
+                }
+            }
             AccessChange::RestoreReaders(closed) => {
                 for (name, readers) in closed {
                     if self.readers.get(name).is_none_or(|own| own.contains(PUBLIC)) {

@@ -11,6 +11,7 @@
 //! - `precedence`: which changes wait for a correction that keeps being overtaken.
 //! - `projection`: the same for further copies of a table's columns.
 //! - `snapshot`, `placement`, `access`, `view`: what is true at one version, and `viewer`: one user's sight of it.
+//! - `exposure`: why no copy, renaming or restore gives rows another reader.
 //! - `zones`: which workers may fail together.
 //! - `names`, `schemas`, `search_path`: which schema a name is in, and `ddl`: the changes to schemas.
 //! - `segments`, `partition`, `selection`: a table's segments, and those that a query reads.
@@ -26,6 +27,7 @@ mod alteration;
 mod catalog;
 mod change;
 mod ddl;
+mod exposure;
 mod follower;
 mod history;
 mod located;
@@ -62,12 +64,14 @@ mod write;
 mod zones;
 
 pub use access::{
-    Access, AccessChange, BackedUpAccess, GROUP, PUBLIC, QUERY_HISTORY, SavedQuery, Setting, USER, login_name,
+    Access, AccessChange, BackedUpAccess, GROUP, Grantees, PUBLIC, QUERY_HISTORY, SavedQuery, Setting, USER,
+    login_name,
 };
 pub use alteration::Alteration;
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, NO_TABLE, Placed};
 pub use ddl::{SchemaChange, TableReplacement};
+pub use exposure::{Source, is_within, narrowed};
 pub use history::{Fingerprint, History, Receipt, RestoredReceipt};
 pub use located::{Located, LocatedSegment, SegmentSpec};
 pub use log::etcd::{Etcd, EtcdAccess};
@@ -75,7 +79,7 @@ pub use log::{Log, LogSize, Tail};
 pub use masks::{MaskFiles, MaskMerge, PlacedMask};
 pub use mirror::{Excerpt, Mirror, Reach};
 pub use names::{
-    PRIVATE_SCHEMA, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, all_tables_in, is_personal_to, is_temporary,
+    DATABASE, PRIVATE_SCHEMA, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, all_tables_in, is_personal_to, is_temporary,
     is_temporary_at, personal_schema_of, private_schema, schema_granted_by, stored_name, temporary_schema,
 };
 pub use neighbours::Neighbours;

@@ -57,7 +57,7 @@ pub struct WriteGrant {
 impl Writers {
     /// A staging table has the writers of the table that it is for.
     pub fn of(&self, table: &str) -> &Grants {
-        let of_schema = || self.named.get(&schema_grants_of(table)?);
+        let of_schema = || schema_grants_of(table).find_map(|it| self.named.get(&it));
         self.named.get(staged_for(table)).or_else(of_schema).unwrap_or(&self.default)
     }
 
@@ -71,7 +71,7 @@ impl Writers {
         let edit = |grants: &mut Grants| *grants = if *gives { &*grants | &named } else { &*grants - &named };
         for name in relations {
             let so_far = self.of(name).clone();
-            match *name == all_tables_in(PUBLIC_SCHEMA) {
+            match *name == all_tables_in(PUBLIC_SCHEMA) && !self.named.contains_key(name) {
                 true => edit(&mut self.default),
                 false => edit(self.named.entry(name.clone()).or_insert(so_far)),
             }

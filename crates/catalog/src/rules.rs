@@ -13,7 +13,12 @@ use crate::{
     require_table_name,
 };
 
-pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
+pub(crate) fn check(history: &History, entry: &Change) -> Result<()> {
+    check_part(history, entry)?;
+    history.latest().require_nothing_opened(entry)
+}
+
+fn check_part(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
     match change {
         Change::Found { .. } if now.version > 0 => {
@@ -25,7 +30,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Together(parts) => {
             let mut so_far = history.clone();
             for part in parts {
-                check(&so_far, part)?;
+                check_part(&so_far, part)?;
                 so_far.suppose(part);
             }
             Ok(())

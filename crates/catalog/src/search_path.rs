@@ -5,7 +5,7 @@ use ballpark_error::{Code, Error, Result};
 use crate::names::{
     PRIVATE_SCHEMA, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, is_personal, personal_schema_of, stored_name,
 };
-use crate::{Snapshot, staged_for};
+use crate::{Snapshot, is_staged_by_a_load, staged_for};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SearchPath {
@@ -76,10 +76,12 @@ impl Snapshot {
             .map_or_else(|| self.current_schema(), Ok)
     }
 
-    /// The stored name of a table that is named by one text, as in a load. A table in `public` whose own name begins with
+    /// What `private.t` is stored as. A table in `public` whose own name begins with
     /// `private.` keeps that name, and no new one can get it.
     pub fn stored_name_of(&self, text: &str) -> String {
         match text.split_once('.') {
+            // A load names its staging tables after its table, however that was spelled.
+            _ if is_staged_by_a_load(text) => self.table_named(text),
             Some((PRIVATE_SCHEMA, table)) if !self.has_relation(staged_for(text)) => {
                 stored_name(self.search_path.stored(PRIVATE_SCHEMA), table)
             }

@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use ballpark_error::{Code, Error, Result};
+use ballpark_storage::{with_column_id, without_column_id};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Change, Issuer, PUBLIC, Snapshot, USER, Viewer};
+use crate::{Change, Issuer, PUBLIC, Snapshot, Table, USER, Viewer};
 
 const BY_AN_ADMIN: &str = "-- admin\n";
 const MEANING: &str = "-- meaning ";
@@ -39,6 +40,9 @@ pub struct View {
 pub struct Origin {
     /// The columns of each table and view that it names. It never sees any other, so its `*` does not grow.
     pub columns: BTreeMap<String, Vec<String>>,
+    /// For each of those tables whose columns may since have been renamed: its id before that, and the id of each column then.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    column_ids: BTreeMap<String, (u64, BTreeMap<String, String>)>,
     /// Whether this was worked out later, without planning the view. It then has no columns of views.
     pub is_inferred: bool,
     /// The names by which a grant reaches its author, besides PUBLIC: their own, and those of their groups.
@@ -97,7 +101,7 @@ impl View {
 
     /// Its SQL and its origin, as a backup has them.
     pub fn backed_up(&self, snapshot: &Snapshot) -> String {
-        self.origin_in(snapshot).after(&self.sql)
+        Origin { column_ids: BTreeMap::new(), ..self.origin_in(snapshot) }.after(&self.sql)
     }
 
     fn origin_in(&self, snapshot: &Snapshot) -> Origin {
@@ -264,6 +268,20 @@ impl PartialEq for View {
 }
 
 impl Origin {
+    /// Of a table that it names, unless that has been replaced by another.
+    fn column_ids_of(&self, table: &Table, snapshot: &Snapshot) -> Option<&BTreeMap<String, String>> {
+        let (then, ids) = self.column_ids.get(&table.name)?;
+        let was_restored = || snapshot.past.of(table.id).is_some_and(|it| it.former_ids().contains(then));
+        (*then == table.id || was_restored()).then_some(ids)
+    }
+
+    /// The names in this table that have come to stand for other columns than when the view was made.
+    pub fn reused_names(&self, table: &Table, snapshot: &Snapshot) -> Vec<String> {
+        let Some(then) = self.column_ids_of(table, snapshot) else { return Vec::new() };
+        let reused = column_ids(table).filter(|(name, id)| then.get(name).is_some_and(|then| then != id));
+        reused.map(|(name, _)| name).collect()
+    }
+
     /// Parts a text that may end with an origin, as [`View::backed_up`] writes one.
     pub fn split_from(text: &str) -> (&str, Option<Self>) {
         let parts = text.rsplit_once(ORIGIN);
@@ -291,9 +309,43 @@ impl Author {
     }
 }
 
+/// Each column's name and id.
+fn column_ids(table: &Table) -> impl Iterator<Item = (String, String)> {
+    table.schema.fields().iter().enumerate().filter_map(|(place, column)| {
+        let (marked, bare) = (with_column_id(place, column), without_column_id(column));
+        let (_, id) = marked.metadata().iter().find(|(key, _)| !bare.metadata().contains_key(*key))?;
+        Some((column.name().clone(), id.clone()))
+    })
+}
+
 impl Snapshot {
-    /// The next view that must be pinned before this change may land.
+    /// The next entry that must land before this one. None of them opens anything.
     pub(crate) fn pin_before(&self, change: &Change) -> Option<Change> {
+        let columns = || change.parts().iter().find_map(|part| self.pin_columns_before(part));
+        self.pin_author_before(change)
+            .or_else(columns)
+            .or_else(|| self.grants_before(change).map(Change::Access))
+    }
+
+    /// A view must know its table's columns by their ids before their names can change.
+    fn pin_columns_before(&self, part: &Change) -> Option<Change> {
+        let table = self.tables.get(match part {
+            Change::Alter(it) if !it.only_adds_columns() => &it.table.name,
+            Change::Revert(it) => &it.name,
+            _ => return None,
+        })?;
+        self.views.iter().find_map(|(name, view)| {
+            let is_due = |it: &&Origin| {
+                it.columns.contains_key(&table.name) && it.column_ids_of(table, self).is_none()
+            };
+            let mut origin = view.origin.as_ref().filter(is_due)?.clone();
+            origin.column_ids.insert(table.name.clone(), (table.id, column_ids(table).collect()));
+            let view = View { origin: Some(origin), ..view.clone() };
+            Some(Change::CreateView { name: name.clone(), view, or_replace: true })
+        })
+    }
+
+    fn pin_author_before(&self, change: &Change) -> Option<Change> {
         use Change::{Access, Alter, Correct, CreateTable, CreateView, DropTable, DropView, Load, Publish};
         let may_matter = matches!(
             change,

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, GROUP, PUBLIC, QUERY_HISTORY, Snapshot, Table, USER, personal_schema_of};
+use crate::{Access, PUBLIC, QUERY_HISTORY, Snapshot, Table, personal_schema_of};
 
 /// Who says which groups a user is in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +109,9 @@ impl Snapshot {
         if let Some(now) = latest.tables.values().find(|it| it.id == older.id) {
             return viewer.require_read(&latest.access, &now.name);
         }
+        if let Some(timeline) = latest.timeline_of(older.id) {
+            return viewer.require_read(&latest.access, timeline.name());
+        }
         // It has been dropped, under a name that is no longer known. That is none that has had one table all along.
         let is_anothers = |name: &String| {
             self.tables.get(name).zip(latest.tables.get(name)).is_some_and(|(then, now)| then.id == now.id)
@@ -122,26 +125,6 @@ impl Snapshot {
             ));
         }
         Ok(())
-    }
-
-    /// Whether somebody besides the viewer may read `copy`, and by its grants not `source`.
-    pub fn has_other_readers(&self, copy: &str, source: &str) -> bool {
-        let [of_copy, of_source] = [copy, source].map(|name| self.latest_access().readers_of(name));
-        let is_viewer = |grantee: &str| {
-            self.limited_viewer() == Some(grantee.strip_prefix(USER).unwrap_or(grantee))
-                && self.viewer().is_some_and(|viewer| viewer.grantees().contains(grantee))
-        };
-        // A bare address is always that user, and any other bare name is at least that group.
-        let is_granted_otherwise =
-            |grantee: &str| match (grantee.strip_prefix(USER), grantee.strip_prefix(GROUP)) {
-                (Some(user), _) => user.contains('@') && of_source.contains(user),
-                (_, Some(group)) => !group.contains('@') && of_source.contains(group),
-                _ => grantee.contains('@') && of_source.contains(&format!("{USER}{grantee}")),
-            };
-        !of_source.contains(PUBLIC)
-            && of_copy
-                .difference(of_source)
-                .any(|grantee| !is_viewer(grantee) && !is_granted_otherwise(grantee))
     }
 
     /// Of a table or view that a statement creates, changes or drops.

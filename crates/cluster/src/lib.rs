@@ -32,8 +32,8 @@ pub use ballpark_replication::upkeep::{
 pub use ballpark_replication::upkeep::{UpkeepOptions, UpkeepStatus};
 pub use ballpark_write::access::history::{HistoryEntry, require_history_columns};
 pub use ballpark_write::access::{
-    Caller, Credential, Directory, Role, SnapshotId, TemporarySchema, TemporarySchemas, TokenUsers,
-    read_setting,
+    BackedUpReaders, Caller, Credential, Directory, ReadersToRestore, RestoredReaders, Role, SnapshotId,
+    Sources, TemporarySchema, TemporarySchemas, TokenUsers, read_setting,
 };
 pub use ballpark_write::backup::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
 pub use ballpark_write::bucket::FilesToSave;

@@ -125,7 +125,7 @@ impl Gateway {
     /// Of a table that a request names by one text, such as `private.bids`.
     pub fn stored_name(&self, text: &str, caller: &Caller) -> String {
         let known = self.coordinator.catalog.known();
-        caller.sight_of(&known, &known).stored_name_of(text)
+        caller.sight_of(&known, &known).table_named(text)
     }
 
     pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {

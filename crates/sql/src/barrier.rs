@@ -67,7 +67,7 @@ pub fn around(view: &str, plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// The table and the places of its columns, if the plan only picks some. Such a view hides no row, and what is known of
-/// its columns is the reader's to know.
+/// its columns is the reader's to know. That does not hold while the table's files have deleted rows, which their ranges still cover.
 fn whole_columns(plan: &LogicalPlan) -> Option<(&TableScan, Vec<usize>)> {
     match plan {
         LogicalPlan::Projection(it) => {
@@ -77,6 +77,12 @@ fn whole_columns(plan: &LogicalPlan) -> Option<(&TableScan, Vec<usize>)> {
             Some((scan, it.expr.iter().map(|item| Some(below[place(item)?])).collect::<Option<_>>()?))
         }
         LogicalPlan::SubqueryAlias(it) => whole_columns(&it.input),
+        LogicalPlan::TableScan(scan)
+            if Reference::of(scan)
+                .is_some_and(|it| it.table.segments.iter().any(|it| !it.mask.is_empty())) =>
+        {
+            None
+        }
         LogicalPlan::TableScan(scan) => Some((scan, (0..plan.schema().fields().len()).collect())),
         _ => None,
     }

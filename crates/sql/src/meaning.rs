@@ -47,6 +47,18 @@ pub fn digest(plan: &LogicalPlan) -> Planned<u64> {
     Ok(xxh3_64(facts.iter().sorted().join("\n").as_bytes()))
 }
 
+/// Whether a plan reads a column of one of these names.
+pub fn uses_any(plan: &LogicalPlan, names: &BTreeSet<String>) -> Planned<bool> {
+    let is_one = |part: &Expr| {
+        Ok(matches!(part, Expr::Column(it) | Expr::OuterReferenceColumn(_, it) if names.contains(&it.name)))
+    };
+    let stop_at_one = |whole: &Expr| {
+        Ok(if whole.exists(is_one)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    Ok(!names.is_empty()
+        && plan.apply_with_subqueries(|node| node.apply_expressions(stop_at_one))? == TreeNodeRecursion::Stop)
+}
+
 /// The columns that a node takes by their places, or by their names being alike.
 fn implied(node: &LogicalPlan, is_lasting: &dyn Fn(&str) -> bool) -> Vec<String> {
     let unwritten = |expr: &Expr| {

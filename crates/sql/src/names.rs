@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 /// The name of the one database that a cluster is.
-pub const DATABASE: &str = "ballpark";
+pub use ballpark_catalog::DATABASE;
 
 /// The stored name that a name spells, with no regard to a search path.
 pub fn table_name(name: &ObjectName) -> Result<String> {

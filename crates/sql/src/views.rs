@@ -19,7 +19,8 @@ use datafusion::sql::sqlparser::ast::{self, Visit as _};
 use itertools::Itertools;
 
 use super::library::Names;
-use super::{barrier, bulk, meaning, parse, rules};
+use super::{barrier, bulk, meaning, parse, rules, versions};
+use crate::limits::flow;
 use crate::names::{normalize, parts_of, table_name};
 use crate::visit::visit_relations;
 
@@ -46,6 +47,8 @@ pub struct Binding {
     pub columns: BTreeMap<String, Vec<String>>,
     /// Whether it names something, however indirectly, that has changed in a way that its own digest does not show.
     names_a_changed_one: bool,
+    /// The names in its tables that have been given to other columns.
+    reused: BTreeSet<String>,
     /// The views that it reads, however indirectly.
     views: BTreeSet<String>,
 }
@@ -157,6 +160,9 @@ impl Expansions {
                 && !snapshot.views.get(name).is_some_and(is_as_old);
             return Ok(source);
         };
+        binding
+            .reused
+            .extend(snapshot.tables.get(name).into_iter().flat_map(|it| origin.reused_names(it, snapshot)));
         let original = BTreeSet::from_iter(then);
         let kept = now.iter().filter(|name| original.contains(name));
         // With no digest, nothing tells whether a column that is gone or has moved mattered.
@@ -186,7 +192,9 @@ impl Expansions {
         }
         bulk::check(&plan)?;
         if self.innermost.is_some() {
-            self.binding.borrow_mut().meaning = Some(meaning::digest(&plan)?);
+            let mut binding = self.binding.borrow_mut();
+            binding.meaning = Some(meaning::digest(&plan)?);
+            binding.names_a_changed_one |= meaning::uses_any(&plan, &binding.reused)?;
         }
         plan.transform_up_with_subqueries(|node| {
             let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
@@ -219,6 +227,30 @@ pub fn grants_needed(query: &ast::Query, snapshot: &Snapshot) -> BTreeSet<String
     }
     needed.retain(|name| snapshot.require_unused(name).is_err() || snapshot.has_dropped(name));
     needed
+}
+
+/// The ids of the tables of which a query reads earlier versions.
+pub fn versions_read(query: &ast::Query, snapshot: &Snapshot) -> Vec<u64> {
+    struct Naming;
+    impl ast::VisitorMut for Naming {
+        type Break = Error;
+
+        fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Error> {
+            flow(versions::name_version(table))
+        }
+    }
+    let (mut query, mut ids) = (query.clone(), Vec::new());
+    _ = ast::VisitMut::visit(&mut query, &mut Naming);
+    _ = visit_relations(&query, |name| {
+        if let [database, schema, table] =
+            &name.0.iter().filter_map(|it| it.as_ident()).map(normalize).collect_vec()[..]
+            && let Some(version) = versions::version_in(database)
+        {
+            ids.extend(snapshot.table_at(&stored_name(schema, table), version).map(|table| table.id));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    ids
 }
 
 pub fn may_name(view: &View, name: &str) -> bool {

@@ -413,6 +413,7 @@ impl Writes {
     pub async fn restore_access(&self, mut access: BackedUpAccess, caller: &Caller) -> Result<()> {
         let latest = self.catalog.latest().await?;
         access.spare(latest.tables.keys().filter(|name| *name != QUERY_HISTORY), &latest.access.writers);
+        access.narrow_to(&latest.access);
         let change = AccessChange::Restore(access);
         if caller.require_not_shut_out(&latest.access.after(&change)).is_err() {
             let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
@@ -428,17 +429,6 @@ impl Writes {
     pub async fn restore_owner(&self, table: &str, owner: String) -> Result<()> {
         let table_id = self.catalog.latest().await?.table(table)?.id;
         self.define(Change::Schema(SchemaChange::SetOwner { table_id, owner })).await
-    }
-
-    /// Takes some of a backup's `closed`.
-    pub async fn restore_readers(&self, mut closed: BTreeMap<String, BTreeSet<String>>) -> Result<()> {
-        let access = &self.catalog.latest().await?.access;
-        // A name that no grant has named may be closed here too, and gets no reader that it has not.
-        for (name, readers) in &mut closed {
-            let own = access.readers_of(name);
-            readers.retain(|reader| own.contains(PUBLIC) || own.contains(reader));
-        }
-        self.define(Change::Access(AccessChange::RestoreReaders(closed))).await
     }
 
     /// Comes after the grants, and before any table or view of the backup is made. Whatever the grants say, it closes the views

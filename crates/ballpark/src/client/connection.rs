@@ -14,6 +14,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::{HeaderMap, HeaderValue};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
@@ -38,6 +39,8 @@ pub struct Client {
     http: reqwest::Client,
     token: Arc<str>,
     coordinators: Arc<[Coordinator]>,
+    /// They go with each request.
+    headers: HeaderMap,
     pub(super) embedded: Option<Arc<Embedded>>,
 }
 
@@ -106,6 +109,7 @@ impl Client {
             http: http.build().map_err(Error::bug)?,
             token: token.into(),
             coordinators,
+            headers: HeaderMap::new(),
             embedded: None,
         })
     }
@@ -113,6 +117,16 @@ impl Client {
     /// For a task that may never end, and so must not keep the embedded cluster up.
     pub(super) fn without_hold(&self) -> Self {
         Self { embedded: None, ..self.clone() }
+    }
+
+    /// Its loads commit only into a table whose readers may all read the tables of these names.
+    pub(super) fn restoring_from(&self, names: &[String]) -> Result<Self> {
+        let names = Vec::from_iter(
+            names.iter().map(|it| format!("name={}", utf8_percent_encode(it, NON_ALPHANUMERIC))),
+        );
+        let (mut client, names) = (self.clone(), HeaderValue::try_from(names.join("&")).map_err(Error::bug)?);
+        client.headers.insert(ballpark_cluster::RestoredReaders::HEADER, names);
+        Ok(client)
     }
 
     /// A query's updates, carried on through other coordinators if need be. Dropping the stream cancels the
@@ -202,6 +216,11 @@ impl Client {
     /// The nodes, the tables and their copies, and the running queries that this token may see.
     pub(crate) async fn status(&self) -> Result<ballpark_server::Status> {
         self.ask_any(Method::GET, &["status"]).await?.json().await.map_err(Error::bug)
+    }
+
+    /// What the table that a user names so is stored as, or would be.
+    pub(super) async fn stored_name(&self, table: &str) -> Result<String> {
+        self.ask_any(Method::GET, &["tables", table, "name"]).await?.json().await.map_err(Error::bug)
     }
 
     /// `None` if there is no such table.
@@ -322,7 +341,7 @@ impl Client {
         // The library's own way to add a segment drops its tabs and line breaks, and so names another table.
         let path = path.iter().map(|it| format!("/{}", utf8_percent_encode(it, ESCAPED)));
         url.set_path(&format!("{}/v1{}", url.path().trim_end_matches('/'), String::from_iter(path)));
-        self.http.request(method, url).bearer_auth(&self.token)
+        self.http.request(method, url).bearer_auth(&self.token).headers(self.headers.clone())
     }
 
     pub(super) async fn is_alive(&self, coordinator: &Coordinator, patience: Duration) -> bool {

@@ -109,7 +109,8 @@ pub(super) async fn download(client: &Client, what: Export, destination: String)
 async fn is_sql(client: &Client, what: &str) -> bool {
     what.trim().contains(char::is_whitespace)
         && (ballpark_sql::as_written(what).is_ok() || {
-            let query = Query::new(format!("DESCRIBE {}", ballpark_sql::quoted(what)));
+            let name = client.stored_name(what).await.unwrap_or_else(|_| what.into());
+            let query = Query::new(format!("DESCRIBE {}", ballpark_sql::quoted(&name)));
             client.query(query).try_for_each(async |_| Ok(())).await.is_err()
         })
 }

@@ -399,7 +399,10 @@ impl QueryEngine {
                 Default::default()
             };
             move || match demand {
-                Some(demand) => projection::show(&snapshot, &demand, &side_files).map(Statement::Listing),
+                Some(demand) => {
+                    caller.require_not_shut_out(snapshot.latest_access())?;
+                    projection::show(&snapshot, &demand, &side_files).map(Statement::Listing)
+                }
                 None => access::plan(&caller, &avoided, &sql, &snapshot, caller.now(now)),
             }
         }

@@ -135,7 +135,7 @@ impl Run {
     /// Until its commit has begun, dropping this changes nothing.
     async fn change(&mut self, write: &Write, setting: Setting<'_>) -> Result<String> {
         let (engine, Setting { draft, cancellation, has_client }) = (self.engine.clone(), setting);
-        self.caller.copied = sources_of(write, &self.snapshot);
+        self.caller.copied = sources_of(write, &self.caller, &self.snapshot);
         draft.inspect(|draft| draft.note_sources(&self.caller.copied));
         let writer = Writer::of_write(&self.caller, write, &self.snapshot);
         // A change to a table that the draft has made is made in that at once. Any other waits for the commit.
@@ -351,7 +351,7 @@ fn amended_table(write: &Write) -> Option<&Table> {
 }
 
 /// A MERGE reads its own table too, whose rows gain no reader by staying there.
-fn sources_of(write: &Write, planned_on: &Snapshot) -> Sources {
+fn sources_of(write: &Write, caller: &Caller, planned_on: &Snapshot) -> Sources {
     let (query, own) = match write {
         Write::Merge(plan) if plan.kind != MergeKind::Delete => (&plan.changes, Some(&*plan.table.name)),
         Write::Upsert(plan) => (&plan.rows, None),
@@ -360,7 +360,7 @@ fn sources_of(write: &Write, planned_on: &Snapshot) -> Sources {
     };
     let tables = query.inputs.iter().flat_map(|input| [&input.table, without_version(&input.table)]);
     let tables = Vec::from_iter(tables.filter(|name| Some(staged_for(name)) != own).map(String::from));
-    Sources::of(tables.iter(), planned_on)
+    Sources::of(tables.iter(), caller, planned_on)
 }
 
 fn outcome_of(write: &Write, rows: u64) -> String {

@@ -115,10 +115,15 @@ pub async fn export(
         check_sql(sql).inspect_err(|error| gateway.audit(&caller, "export", sql).refused(error))?;
     }
     let sql = match export {
-        Export::Table(view)
-            if gateway.coordinator.snapshot_to_read(false).await?.views.contains_key(&view) =>
+        Export::Table(name)
+            if gateway
+                .coordinator
+                .snapshot_to_read(false)
+                .await?
+                .views
+                .contains_key(&gateway.stored_name(&name, &caller)) =>
         {
-            format!("SELECT * FROM {}", ballpark_sql::quoted(&view))
+            format!("SELECT * FROM {}", ballpark_sql::quoted(&gateway.stored_name(&name, &caller)))
         }
         Export::Table(table) => {
             let table = gateway.stored_name(&table, &caller);

@@ -22,7 +22,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Extension, Json, Router};
-use ballpark_cluster::{Backup, Caller, QueryRequest, Role};
+use ballpark_cluster::{Backup, Caller, QueryRequest, RestoredReaders, Role};
 use ballpark_error::{Code, Error, Kind};
 use futures::StreamExt;
 use serde_json::value::RawValue;
@@ -55,6 +55,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .merge(load::routes())
         .route("/v1/export", post(export::export))
         .route("/v1/tables/{name}/schema", get(table))
+        .route("/v1/tables/{name}/name", get(stored_name))
         .route("/v1/workers/{name}", delete(retire))
         .route("/v1/partitions/{count}", put(grow))
         .route("/v1/copies/{count}", put(set_copies))
@@ -279,10 +280,9 @@ async fn restore_readers(
 ) -> Result<Json<Value>, Refusal> {
     let restoring = async {
         gateway.require_admin(&caller, "restore grants").await?;
-        gateway.coordinator.restore_readers(load::json_body(body).await?).await
+        gateway.coordinator.restore_readers(load::json_body(body).await?, &caller).await
     };
-    gateway.audit(&caller, "restore", "readers").of(restoring).await?;
-    Ok(Json(json!({ "restored": "readers" })))
+    Ok(Json(json!(gateway.audit(&caller, "restore", "readers").of(restoring).await?)))
 }
 
 async fn restore_owner(
@@ -387,11 +387,21 @@ async fn table(
 ) -> Result<Json<SchemaRef>, Refusal> {
     let (snapshot, caller) = gateway.coordinator.present_for(&caller).await?;
     let snapshot = caller.sight_of(&snapshot, &snapshot);
-    let name = snapshot.stored_name_of(&name);
+    let name = snapshot.table_named(&name);
     caller
         .require_read(&snapshot.access, &name)
         .inspect_err(|error| gateway.audit(&caller, "describe", &name).refused(error))?;
     Ok(Json(snapshot.table(&name)?.schema.clone()))
+}
+
+/// What a table is stored as, or would be.
+async fn stored_name(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(name): Path<String>,
+) -> Result<Json<String>, Refusal> {
+    let (snapshot, caller) = gateway.coordinator.present_for(&caller).await?;
+    Ok(Json(caller.sight_of(&snapshot, &snapshot).table_named(&name)))
 }
 
 async fn status(
@@ -435,7 +445,12 @@ impl FromRequestParts<Arc<Gateway>> for Authenticated {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Refusal> {
         let address = parts.extensions.get().and_then(ClientLiveness::address);
-        let caller = Caller { address, ..gateway.authenticate(bearer(&parts.headers))? };
+        let mut caller = Caller { address, ..gateway.authenticate(bearer(&parts.headers))? };
+        if let Some(names) = parts.headers.get(RestoredReaders::HEADER).filter(|_| caller.role == Role::Admin)
+        {
+            let names = url::form_urlencoded::parse(names.as_bytes()).map(|(_, name)| name.into());
+            caller.copied = ballpark_cluster::Sources::restored_from(names.collect());
+        }
         gateway.require_not_shut_out(&caller, &format!("{} {}", parts.method, parts.uri.path()))?;
         Ok(Self(caller))
     }

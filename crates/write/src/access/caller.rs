@@ -182,8 +182,9 @@ impl Caller {
             let message = format!("{name} may not read the tables of another user or connection");
             return Err(Error::user(Code::Forbidden, message));
         }
+        let granted = tombstones_owner(relation).unwrap_or(relation);
         let advice =
-            format!("an admin can allow it: GRANT SELECT ON \"{relation}\" TO \"{}\"", self.grantee());
+            format!("an admin can allow it: GRANT SELECT ON \"{granted}\" TO \"{}\"", self.grantee());
         Err(Error::user(Code::Forbidden, format!("{name} may not read {relation}; {advice}")))
     }
 
@@ -249,11 +250,16 @@ impl Caller {
         };
         let own = of(&|to| self.is_user(to)).or_else(|| of(&|to| self.is_in_group(to)));
         let value = own.or_else(|| of(&|to| to == PUBLIC));
-        // A limit under the bare name may be meant for this user, and may be all that shuts them out. So it holds, but
+        // A limit under the bare name may be meant for this user or a group of theirs, and may be all that shuts them out. So it holds, but
         // lifts no other. SQL puts a name that has no quotes in lower case.
         let is_limit = matches!(setting, Setting::MaxQueries | Setting::StatementTimeout);
         let is_in_doubt = is_limit && of(&|to| self.is_user(to)).is_none();
-        let is_name = |to: &str| to == self.name || to == self.name.to_lowercase();
+        let is_set = |group: &String| of(&|to| to.strip_prefix(GROUP).unwrap_or(to) == group).is_some();
+        let is_name = |to: &str| {
+            to == self.name
+                || to == self.name.to_lowercase()
+                || self.groups.iter().any(|group| group.to_lowercase() == to && !is_set(group))
+        };
         let doubtful = of(&|to| is_in_doubt && is_name(to) && to != PUBLIC && !self.is_in_group(to));
         let asked = self.statement_timeout.filter(|_| setting == Setting::StatementTimeout);
         value

@@ -23,9 +23,9 @@ pub struct Quota {
 }
 
 impl Quota {
-    /// `None` unless the table is one of the caller's personal ones.
+    /// `None` unless the table is one of the caller's personal ones. A restore brings back what there was, whatever that takes.
     pub fn on(table: &str, caller: &Caller, snapshot: &Snapshot) -> Option<Self> {
-        is_personal_to(table, &caller.name).then(|| Self {
+        (is_personal_to(table, &caller.name) && !caller.copied.are_restored()).then(|| Self {
             user: caller.name.clone(),
             grantee: caller.grantee(),
             table: table.into(),

@@ -93,6 +93,7 @@ impl Writer {
             Right::DropSchema(_) => return caller.require(Role::Admin, "drop a schema without CREATE on it"),
             Right::Load(table, privileges) => {
                 caller.require_load(table, now)?;
+                caller.copied.require_closed_as_far(table, &caller, now)?;
                 return caller.require_privileges(access, table, privileges);
             }
             Right::RoleOn(name, role, action) => {

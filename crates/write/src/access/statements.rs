@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use ballpark_catalog::{
-    Access, AccessChange, GROUP, PUBLIC, Privilege, Setting, Snapshot, USER, WriteGrant, all_tables_in,
-    login_name, personal_schema_of, schema_granted_by,
+    Access, AccessChange, GROUP, PUBLIC, PUBLIC_SCHEMA, Privilege, Setting, Snapshot, USER, WriteGrant,
+    all_tables_in, is_staged_by_a_load, login_name, personal_schema_of, schema_granted_by, staged_for,
+    tombstones_owner,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_plan::Statement;
@@ -68,6 +69,7 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
             return Err(Error::user(Code::BadSql, format!("a grant is not to or from ALL; {advice}")));
         }
     }
+    require_effect_on_schemas(&change, words.get(1) == Some(&"all"), access)?;
     if let Some((named, granted, verb)) = misspelt(&change, access) {
         let message = format!(
             "that would take nothing from \"{named}\", who may {verb} on by the grant to \"{granted}\""
@@ -91,6 +93,21 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
         }
         _ => Ok(Some(Statement::Access(change))),
     }
+}
+
+/// Of the privileges on a schema itself, only CREATE can be given or taken, and not on `public`.
+fn require_effect_on_schemas(change: &AccessChange, is_of_all: bool, access: &Access) -> Result<()> {
+    let AccessChange::GrantCreate { relations, grantees, gives } = change else { return Ok(()) };
+    let reads = |name: &String| grantees.iter().any(|it| access.readers_of(name).contains(it));
+    let message = if *gives && relations.contains(&all_tables_in(PUBLIC_SCHEMA)) {
+        "it takes the loader role to create tables in public; give them that, or CREATE on another schema"
+    } else if !gives && is_of_all && access.reached_by(relations).iter().any(reads) {
+        "that would take only CREATE, and they would go on reading; \
+         write REVOKE CREATE ON SCHEMA name, or REVOKE ALL ON ALL TABLES IN SCHEMA name"
+    } else {
+        return Ok(());
+    };
+    Err(Error::user(Code::Unsupported, message))
 }
 
 /// One of those whom a REVOKE names, another spelling of them whose grant it would leave, and what that grant allows.
@@ -215,6 +232,10 @@ fn grantable(name: String) -> Result<String> {
         let message =
             "a private or temporary table has no grants; to share one, copy it with CREATE TABLE AS";
         return Err(Error::user(Code::Unsupported, message));
+    }
+    let staged = is_staged_by_a_load(&name).then(|| staged_for(&name));
+    if let Some(table) = tombstones_owner(&name).or(staged) {
+        return Err(Error::user(Code::Unsupported, format!("{name} has the grants of {table}; name that")));
     }
     Ok(name)
 }

@@ -21,6 +21,12 @@ const SMALL_ROWS: u64 = 1024;
 const SMALL_BYTES: u64 = 1 << 18;
 
 impl Writes {
+    /// Fails unless a load could make a table of this stored name.
+    pub fn require_loadable_name(&self, table: &str, snapshot: &Snapshot) -> Result<()> {
+        let request = LoadRequest { table: table.into(), ..LoadRequest::default() };
+        request.require_no_namesake(snapshot).and_then(|()| request.require_meant_schema(snapshot))
+    }
+
     /// `snapshot` has the draft's changes so far. Returns the table's id, and how many rows there were.
     pub async fn load_into_draft(
         &self,

@@ -7,12 +7,13 @@
 //! - `place`: the files of a folder or a bucket.
 //! - `lease`: keeping two backups out of one bucket, and `objects`: why one that was taken over can do no harm.
 //! - `versions`: the lists, and `pruning`: which of them go, and with which files.
-//! - `save`, `restore`: the two commands.
+//! - `save`, `restore`: the two commands, and `readers`: who may read what is restored.
 
 mod lease;
 mod objects;
 mod place;
 mod pruning;
+mod readers;
 mod restore;
 mod save;
 mod versions;

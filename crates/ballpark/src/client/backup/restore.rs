@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::{
-    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, personal_schema_of,
-    require_table_name, staging_name, tombstones_name, tombstones_owner,
+    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
+    staging_name, tombstones_name, tombstones_owner,
 };
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, Loaded, Publish, ReceiptsToRestore, ViewsToRestore,
@@ -29,9 +29,11 @@ use super::super::digits::thousands;
 use super::super::upload::{Load, Source, naming_files};
 use super::super::{announced_client, printable_lines};
 use super::place::{Place, sizes_in};
+use super::readers::Readers;
 use super::{list, whole_of};
 
 const LIST_FILE: &str = Backup::LIST_FILE;
+const MOST_ATTEMPTS: usize = 5;
 /// They make one entry of the catalog.
 const RECEIPTS_AT_ONCE: usize = 10_000;
 /// So do as many bytes of the names and versions of a table's files.
@@ -72,20 +74,55 @@ pub async fn restore(
     place.version(version)?;
     let _unchanging = place.lock_to_read()?;
     let mut backup = place.version(version)?;
+    let command =
+        Vec::from_iter(tables.iter().cloned().chain(new_name.iter().map(|it| format!("--as {it}"))));
+    if version.is_none()
+        && let Some(begun) = version_begun(&client, &place, &backup, &command).await?
+    {
+        println!(
+            "This finishes the restore of version {begun}. For the newest, give --version {}.",
+            backup.snapshot
+        );
+        backup = place.version(Some(begun))?;
+    }
+    for name in &mut tables {
+        if backup.tables.iter().all(|table| table.definition.name != *name) {
+            *name = client.stored_name(name).await?;
+        }
+    }
+    let mut readers = Readers::of(&backup, tables.is_empty());
     if let Some(new_name) = new_name {
         let [name] = &mut tables[..] else {
             return Err(Error::user(Code::BadRequest, "--as gives a name to one table; name just that one"));
         };
+        require_table_name(&new_name)?;
+        let new_name = client.stored_name(&new_name).await?;
         rename(&mut backup, name, &new_name)?;
+        readers.rename(name, &new_name);
         *name = new_name;
     }
-    restore_from(&client, &place, backup, &tables, without_load_ids).await
+    restore_from(&client, &place, (backup, readers), (&tables, &command), without_load_ids).await
 }
 
-/// Leaves the backup only this table and its deleted keys, under the new name. It is as closed as it was under the old one.
+/// The earlier version that the same `command` was restoring when it was broken off, if a backup has been made since.
+async fn version_begun(
+    client: &Client,
+    place: &Place,
+    newest: &Backup,
+    command: &[String],
+) -> Result<Option<u64>> {
+    for version in [newest.snapshot].into_iter().chain(place.earlier(Some(newest))?.into_iter().rev()) {
+        if Unfinished::of((newest.cluster, version, command), None).is_noted(client).await? {
+            return Ok(Some(version).filter(|it| *it != newest.snapshot));
+        }
+    }
+    Ok(None)
+}
+
+/// Leaves the backup only this table and its deleted keys, under the new name.
 fn rename(backup: &mut Backup, old: &str, new: &str) -> Result<()> {
     require_table_name(new)?;
-    if backup.tables.iter().all(|table| table.definition.name != old) {
+    if tombstones_owner(old).is_some() || backup.tables.iter().all(|table| table.definition.name != old) {
         return Err(Error::user(Code::UnknownTable, format!("the backup has no table {old}")));
     }
     backup.tables.retain(|table| table.definition.name == old || whole_of(&table.definition.name) == old);
@@ -93,8 +130,6 @@ fn rename(backup: &mut Backup, old: &str, new: &str) -> Result<()> {
         table.definition.name = if table.definition.name == old { new.into() } else { tombstones_name(new) };
         table.notes.clear();
     }
-    let readers = backup.closed.remove(old).or(personal_schema_of(old).map(|_| BTreeSet::new()));
-    backup.closed = readers.map(|readers| (new.into(), readers)).into_iter().collect();
     Ok(())
 }
 
@@ -103,8 +138,8 @@ fn rename(backup: &mut Backup, old: &str, new: &str) -> Result<()> {
 async fn restore_from(
     client: &Client,
     place: &Place,
-    backup: Backup,
-    names: &[String],
+    (backup, mut readers): (Backup, Readers),
+    (names, command): (&[String], &[String]),
     without_load_ids: bool,
 ) -> Result<()> {
     let identity = backup.identity();
@@ -113,7 +148,7 @@ async fn restore_from(
         views,
         admins_views,
         projections,
-        mut closed,
+        closed,
         mut access,
         starts,
         cluster,
@@ -147,8 +182,7 @@ async fn restore_from(
         }
         let old = std::mem::replace(&mut table.definition.name, name.clone());
         names.iter_mut().filter(|it| **it == old).for_each(|it| it.clone_from(&name));
-        let readers = closed.remove(&old);
-        closed.extend(readers.map(|readers| (name, readers)));
+        readers.rename(&old, &name);
     }
     for table in tables.iter_mut().map(|table| &mut table.definition) {
         if let Err(error) = table.require_fit_time_column() {
@@ -170,7 +204,7 @@ async fn restore_from(
     let turn = |name: &String| (!may_have_own(name), tombstones_owner(name).is_none());
     tables.sort_by_key(|table| turn(&table.definition.name));
     let time_limits = names.is_empty().then(|| access.take_time_limits()).flatten();
-    let progress = Unfinished::of((cluster, snapshot, &names), time_limits);
+    let progress = Unfinished::of((cluster, snapshot, command), time_limits);
     let (is_resumed, mut are_in) = (progress.is_noted(client).await?, HashSet::new());
     for table in &tables {
         let name = &table.definition.name;
@@ -183,22 +217,16 @@ async fn restore_from(
     }
 
     // Before any rows, so that what was closed is never open.
-    if names.is_empty() {
-        if !is_resumed {
-            client.put(&["access"], &access).await?;
-        }
-        // A cluster that is closed by default takes none of those grants, and its default readers may be others.
-        for (name, readers) in access.closed().filter(|(name, _)| *name != QUERY_HISTORY) {
-            closed.entry(name.clone()).or_insert_with(|| readers.clone());
-        }
+    if names.is_empty() && !is_resumed {
+        client.put(&["access"], &access).await?;
     }
-    for schema in access.schemas().filter(|it| names.iter().any(|name| name.starts_with(&format!("{it}.")))) {
+    let schemas = access.schemas().filter(|it| names.iter().any(|name| name.starts_with(&format!("{it}."))));
+    let schemas = schemas.collect_vec();
+    for schema in &schemas {
         client.execute(format!("CREATE SCHEMA IF NOT EXISTS {}", quoted(schema))).await?;
     }
-    closed.retain(|name, _| names.is_empty() || names.contains(name));
-    if !closed.is_empty() && !is_resumed {
-        client.put(&["access", "readers"], &closed).await?;
-    }
+    let due = tables.iter().map(|it| &it.definition.name).filter(|name| !are_in.contains(*name)).collect();
+    readers.close(client, &due, (!is_resumed, &schemas)).await?;
     // On a second run, the tables of the first would be taken for the cluster's own.
     if names.is_empty() && !views.is_empty() && !is_resumed {
         let unread = closed.iter().filter(|(_, readers)| readers.is_empty()).map(|(name, _)| name.clone());
@@ -241,7 +269,7 @@ async fn restore_from(
         if let Some(owed) = &owed {
             owed.note(client, &identity).await?;
         }
-        match restore_rows(client, place, table).await {
+        match restore_closed(client, place, table, &readers).await {
             Err(error) if error.code == Code::TableExists && may_have_own(&definition.name) => pass_over(),
             // Nothing has begun that a second run would have to carry on.
             Err(error) if is_broken(&error) && !names.is_empty() && !is_resumed && are_in.is_empty() => {
@@ -401,6 +429,23 @@ async fn has_retention(client: &Client, name: &str) -> Result<bool> {
 fn load_id_of(table: &BackedUpTable) -> String {
     let identity = xxh3_64(format!("{:?}", (&table.definition.name, &table.receipts)).as_bytes());
     format!("{} {identity:016x}", Backup::LOAD_ID)
+}
+
+/// A REVOKE on the table that it is a copy of turns the load back, and its name is then closed further.
+async fn restore_closed(
+    client: &Client,
+    place: &Place,
+    table: &BackedUpTable,
+    readers: &Readers,
+) -> Result<u64> {
+    let mut attempts = 1..MOST_ATTEMPTS;
+    loop {
+        let client = readers.client_for(client, whole_of(&table.definition.name)).await?;
+        match restore_rows(&client, place, table).await {
+            Err(error) if error.code == Code::Overtaken && attempts.next().is_some() => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Makes the table, with all that lets its loads count once. Returns how many rows it has.

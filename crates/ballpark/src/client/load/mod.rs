@@ -396,8 +396,8 @@ impl Job<'_> {
     }
 
     async fn has_row_where(&self, condition: &str) -> Result<bool> {
-        let query =
-            Query::new(format!("SELECT 1 FROM {} WHERE {condition} LIMIT 1", quoted(&self.target.table)));
+        let table = quoted(&self.client.stored_name(&self.target.table).await?);
+        let query = Query::new(format!("SELECT 1 FROM {table} WHERE {condition} LIMIT 1"));
         self.client.query(query).try_fold(false, async |_, last| Ok(!last.rows.is_empty())).await
     }
 

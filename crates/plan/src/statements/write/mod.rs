@@ -11,10 +11,10 @@ mod formulas;
 mod merge;
 mod rows;
 
-use std::collections::BTreeSet;
-
 use arrow::datatypes::{FieldRef, Schema};
-use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View, personal_schema_of};
+use ballpark_catalog::{
+    AccessChange, Change, Definition, Origin, Snapshot, Source, View, personal_schema_of,
+};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::{Typed, parse, qualified, views};
 use ballpark_storage::{LogicalType, stored_like, stored_schema};
@@ -133,16 +133,17 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     Ok(Write::Append { table, rows, creates: true, if_not_exists, closing, replacement })
 }
 
-/// The tables and views whose grants bind a copy of the query's rows. A personal table is its owner's to share.
-fn shared_sources(query: &ast::Query, snapshot: &Snapshot) -> BTreeSet<String> {
-    let mut sources = views::grants_needed(query, snapshot);
-    sources.retain(|source| personal_schema_of(source).is_none());
-    sources
+/// The tables and views whose grants bind this copy of the query's rows.
+fn sources(copy: &str, query: &ast::Query, snapshot: &Snapshot) -> Vec<Source> {
+    snapshot.sources(copy, views::grants_needed(query, snapshot), &views::versions_read(query, snapshot))
 }
 
 /// What keeps a new table from those who could not run its query. Only an admin changes grants, since they outlive the table.
 fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<Vec<AccessChange>> {
-    let changes = snapshot.latest_access().closing_copy(name, &shared_sources(query, snapshot));
+    if personal_schema_of(name).is_some() {
+        return require_no_new_readers(name, query, snapshot).map(|()| Vec::new());
+    }
+    let changes = snapshot.latest_access().closing_copy(name, &sources(name, query, snapshot));
     match snapshot.limited_viewer() {
         Some(who) if !changes.is_empty() => {
             let why = "it would have readers who may not read what it is made of";
@@ -155,8 +156,10 @@ fn closing_copy(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<V
 
 /// Rows go only where everybody who can then read them could have run their query.
 fn require_no_new_readers(name: &str, query: &ast::Query, snapshot: &Snapshot) -> Result<()> {
-    let sources = shared_sources(query, snapshot);
-    let Some(closed) = sources.iter().find(|source| snapshot.has_other_readers(name, source)) else {
+    let sources = sources(name, query, snapshot);
+    let Some(Source { name: closed, .. }) =
+        sources.iter().find(|source| snapshot.has_other_readers(name, source))
+    else {
         return Ok(());
     };
     let why = format!("some who may read {name} may not read {closed}, so its rows cannot go there");
