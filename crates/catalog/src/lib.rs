@@ -71,9 +71,9 @@ pub use ddl::{SchemaChange, TableReplacement};
 pub use history::{Fingerprint, History, Receipt, RestoredReceipt};
 pub use located::{Located, LocatedSegment, SegmentSpec};
 pub use log::etcd::{Etcd, EtcdAccess};
-pub use log::{Log, LogSize, Tail};
+pub use log::{Log, LogSize, PAGE, Tail};
 pub use masks::{MaskFiles, MaskMerge, PlacedMask};
-pub use mirror::{Excerpt, Mirror, Reach};
+pub use mirror::{Excerpt, Kept, Mirror, Reach};
 pub use names::{
     PRIVATE_SCHEMA, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, all_tables_in, is_personal_to, is_temporary,
     is_temporary_at, personal_schema_of, private_schema, schema_granted_by, stored_name, temporary_schema,

@@ -82,6 +82,22 @@ pub struct Reach {
     pub end: u64,
 }
 
+/// What a mirror replies to an excerpt.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Kept {
+    reach: Reach,
+    /// Its entries after this were not compared with the excerpt, and may be of another history.
+    compared: u64,
+}
+
+impl Kept {
+    /// How far the mirror has the sender's log. An excerpt of old entries takes nothing from what earlier ones have shown.
+    pub fn added_to(self, earlier: Option<Reach>) -> Reach {
+        let shown = self.compared.max(earlier.map_or(0, |it| it.end));
+        Reach { end: self.reach.end.min(shown), ..self.reach }
+    }
+}
+
 pub struct Mirror {
     dir: PathBuf,
     /// Taken while it is used, so that after a failure or a dropped future the folder is read afresh.
@@ -111,8 +127,8 @@ impl Mirror {
         Ok(Excerpt { lineage: place.insert(open).lineage.clone(), tail })
     }
 
-    /// Syncs what is new in the excerpt. The reach ends no later than the excerpt's own records.
-    pub async fn keep(&self, excerpt: &Excerpt) -> Result<Reach> {
+    /// Syncs what is new in the excerpt.
+    pub async fn keep(&self, excerpt: &Excerpt) -> Result<Kept> {
         // A damaged record differs from the mirror's own, and is no sign of a fork.
         excerpt.tail.entries.iter().try_for_each(|(_, record)| verified(record).map(drop))?;
         let mut place = self.open.lock().await;
@@ -142,8 +158,8 @@ impl Mirror {
         // It is reading that syncs the new names.
         let Tail { oldest, end, .. } = open.log.read(end).await?;
         open.reach = Reach { oldest, end };
-        *place = Some(open);
-        Ok(Reach { oldest, end: end.min(entries.last().map_or(excerpt.end(), |(last, _)| *last)) })
+        let compared = entries.last().map_or(excerpt.end(), |(last, _)| *last);
+        Ok(Kept { reach: place.insert(open).reach, compared })
     }
 
     /// `None` if there is no mirror.

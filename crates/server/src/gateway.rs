@@ -194,15 +194,20 @@ impl Gateway {
     pub async fn load(&self, request: LoadRequest, rows: Rows<'static>, caller: &Caller) -> Result<Loaded> {
         let (began, table) = (Instant::now(), request.table.clone());
         let mut audit = self.audit(caller, "load", &table);
-        let cancellation = audit.watch_commit();
+        let (cancellation, has_id) = (audit.watch_commit(), request.load_id.is_some());
         let loading = async {
             self.require_loader(caller, &table).await?;
             let request = LoadRequest { writer: Some(caller.clone()), ..request };
             self.coordinator.load_for_writer(request, rows, &cancellation).await
         };
-        let advice = "send the load to another under the same id, and it will count once";
-        let (outcome, caller) =
-            (audit.of(self.coordinator.unless_cut_off(loading, advice)).await, &caller.name);
+        let loading = async {
+            let loading = Box::pin(loading);
+            match has_id {
+                true => self.coordinator.load_unless_cut_off(loading, &cancellation).await,
+                false => self.coordinator.change_unless_cut_off(loading, &cancellation).await,
+            }
+        };
+        let (outcome, caller) = (audit.of(loading).await, &caller.name);
         audit.entry.rows_read = outcome.as_ref().ok().map(|loaded| loaded.rows);
         match &outcome {
             Ok(loaded @ Loaded { rows, snapshot, repeated }) => {

@@ -33,7 +33,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Postcard does not describe itself, so this must rise whenever any message changes shape.
-pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("17");
+pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("18");
 pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
 /// Names the release of the sender's time zone rules. Nodes that differ in those would put one row in different days.
 pub(crate) const TIME_ZONES_HEADER: HeaderName = HeaderName::from_static("ballpark-time-zones");

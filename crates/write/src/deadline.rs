@@ -8,9 +8,24 @@ use ballpark_node::{Cancellation, until};
 use crate::Writes;
 
 const IN_DOUBT: [Code; 2] = [Code::OutcomeUnknown, Code::CatalogFull];
+/// These may end a change at any moment, even after it has landed.
+const CUT_SHORT: [Code; 3] = [Code::CutOff, Code::DiskFailed, Code::DiskStuck];
 
 impl Writes {
-    /// Runs a change that is never repeated. Its error says whether it may have taken effect.
+    /// Runs a load that its client can send again under its id. Its error says whether it may have taken effect.
+    pub async fn load_unless_cut_off<T>(
+        &self,
+        load: impl Future<Output = Result<T>>,
+        cancellation: &Cancellation,
+    ) -> Result<T> {
+        let advice = "send the load to another under the same id, and it will count once";
+        self.unless_cut_off(load, advice).await.map_err(|error| match cancellation.is_committing() {
+            true if CUT_SHORT.contains(&error.code) => Error::transient(Code::OutcomeUnknown, error.message),
+            _ => error,
+        })
+    }
+
+    /// Runs a change that has no id to make it count once. Its error says whether it may have taken effect.
     pub async fn change_unless_cut_off<T>(
         &self,
         change: impl Future<Output = Result<T>>,
@@ -21,9 +36,7 @@ impl Writes {
                 let advice = "this may have taken effect, so look before you run it on another";
                 Err(Error::transient(Code::OutcomeUnknown, self.cut_off(advice).message))
             }
-            Err(error)
-                if [Code::DiskFailed, Code::DiskStuck].contains(&error.code)
-                    && cancellation.is_committing() =>
+            Err(error) if CUT_SHORT.contains(&error.code) && cancellation.is_committing() =>
             {
                 Err(with_advice(Error::transient(Code::OutcomeUnknown, error.message)))
             }

@@ -6,6 +6,7 @@ pub mod access;
 pub mod amend;
 pub mod backup;
 pub mod bucket;
+mod commit;
 pub mod correct;
 pub mod deadline;
 pub mod keys;

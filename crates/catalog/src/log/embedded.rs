@@ -42,6 +42,15 @@ pub struct Embedded {
     written: Arc<AtomicU64>,
     /// The newest checkpoint and the last entry, as they were when their names were last synced.
     synced: Arc<Mutex<Option<(u64, u64)>>>,
+    measured: Arc<Mutex<Measured>>,
+}
+
+/// The bytes of the entries from one checkpoint up to some version.
+#[derive(Clone, Copy, Default)]
+struct Measured {
+    oldest: u64,
+    end: u64,
+    bytes: u64,
 }
 
 impl Embedded {
@@ -52,6 +61,7 @@ impl Embedded {
             checkpoints: Records(path.join("checkpoints")),
             written: Arc::new(RESTOCK_AFTER.into()),
             synced: Arc::default(),
+            measured: Arc::default(),
         };
         create_synced_folder(&log.entries.0)?;
         create_synced_folder(&log.checkpoints.0)?;
@@ -78,7 +88,7 @@ impl Embedded {
         if self.written.load(Relaxed) < RESTOCK_AFTER {
             return;
         }
-        let whole_log = self.entries.bytes() + self.checkpoints.bytes() + RESTOCK_AFTER;
+        let whole_log = self.bytes() + RESTOCK_AFTER;
         if self.checkpoints.spare().hold(whole_log.next_multiple_of(SPARE_BYTES))
             & self.checkpoints.spare().hold_inodes(CHECKPOINT_INODES)
             & self.entries.spare().hold(SPARE_BYTES)
@@ -86,6 +96,19 @@ impl Embedded {
         {
             self.written.store(0, Relaxed);
         }
+    }
+
+    /// Only the entries that are new since the last call are looked at.
+    fn bytes(&self) -> u64 {
+        let (mut so_far, oldest) = (*self.measured.lock(), self.checkpoints.newest().unwrap_or(0));
+        if so_far.oldest != oldest || !self.entries.has(so_far.end).unwrap_or(false) {
+            so_far = Measured { oldest, end: oldest, bytes: 0 };
+        }
+        while let Ok(file) = fs::metadata(self.entries.path(so_far.end + 1)) {
+            (so_far.end, so_far.bytes) = (so_far.end + 1, so_far.bytes + file.len());
+        }
+        *self.measured.lock() = so_far;
+        so_far.bytes + self.checkpoints.bytes()
     }
 
     /// What follows `after`, unless the checkpoint `oldest` has been replaced meanwhile.
@@ -99,11 +122,12 @@ impl Embedded {
         // Only a reader that starts afresh looks for a gap: any other saw each entry before the next was written.
         let newest = if after == 0 || after < oldest { self.entries.newest()? } else { 0 };
         let mut entries = Vec::new();
-        while self.entries.has(end + 1)? {
+        while entries.len() < PAGE && self.entries.has(end + 1)? {
             end += 1;
-            if entries.len() < PAGE {
-                entries.push((end, self.entries.read(end)?));
-            }
+            entries.push((end, self.entries.read(end)?));
+        }
+        if entries.len() == PAGE {
+            end = last_from(end, |version| self.entries.has(version))?;
         }
         // Appending to a log that ended at a gap would fork it. `Catalog` refuses an end that it cannot read up to.
         end = end.max(newest);
@@ -143,7 +167,7 @@ impl Embedded {
 #[async_trait]
 impl Log for Embedded {
     async fn size(&self, within: Duration) -> Option<LogSize> {
-        let bytes = self.on_disk(|log| Ok(log.entries.bytes() + log.checkpoints.bytes()));
+        let bytes = self.on_disk(|log| Ok(log.bytes()));
         Some(LogSize { bytes: tokio::time::timeout(within, bytes).await.ok()?.ok()?, quota_bytes: None })
     }
 
@@ -260,6 +284,20 @@ impl Records {
             self.names()?.into_iter().filter(|name| version_of(name).is_some_and(|its| its < version));
         older.try_for_each(|name| unless(ErrorKind::NotFound, fs::remove_file(self.0.join(name))))
     }
+}
+
+/// The last of the versions that follow `first` without a gap, by an exponential search. It may step over a gap, which a
+/// reader then finds in its turn.
+pub(crate) fn last_from(first: u64, has: impl Fn(u64) -> io::Result<bool>) -> io::Result<u64> {
+    let (mut last, mut step) = (first, 1);
+    while has(last + step)? {
+        (last, step) = (last + step, 2 * step);
+    }
+    while step > 1 {
+        step /= 2;
+        last += if has(last + step)? { step } else { 0 };
+    }
+    Ok(last)
 }
 
 fn unless(expected: ErrorKind, outcome: io::Result<()>) -> io::Result<()> {

@@ -12,7 +12,7 @@ use ballpark_storage::Birth;
 use serde::{Deserialize, Serialize};
 
 /// The most entries that one read returns.
-const PAGE: usize = 256;
+pub const PAGE: usize = 256;
 
 #[async_trait]
 pub trait Log: Send + Sync {

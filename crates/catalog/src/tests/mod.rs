@@ -3,6 +3,7 @@
 mod commits;
 mod embedded;
 mod masks;
+mod mirror;
 mod parts;
 mod past;
 mod placement;

@@ -6,17 +6,18 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Reach, Snapshot, Worker};
+use ballpark_catalog::{PAGE, Reach, Snapshot, Worker};
 use ballpark_error::{Code, Error, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::handover::{add_earlier_workers, require_an_earlier_worker};
 use super::{TRY_AGAIN_AFTER, quorum, usual_witnesses};
@@ -46,8 +47,13 @@ impl Laggards {
     }
 }
 
+/// By worker, the turn to send it more than a page of the log. Otherwise each change that waits would send it all.
+#[derive(Default)]
+pub(super) struct LongSends(Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>);
+
 impl Metastore {
-    pub(super) async fn mirror(&self, versions: RangeInclusive<u64>) -> Result<()> {
+    /// If all who have it lie in one zone, it returns the workers of other zones that were passed over only for being slow.
+    pub(super) async fn mirror(&self, versions: RangeInclusive<u64>) -> Result<Vec<Worker>> {
         let first_untold = self.before_untold_joinings().first().map_or(u64::MAX, |before| before.version);
         let (snapshot, laggards) = (self.catalog.known(), &self.witnesses.laggards);
         let mut earlier = self.before_joinings(self.witnesses.handed_over.load(Relaxed).min(first_untold));
@@ -87,7 +93,12 @@ impl Metastore {
                     // So no coordinator needs the earlier workers for it again.
                     self.mark_acknowledged(last_joining).await;
                 }
-                return Ok(());
+                let is_slow = |worker: &Worker| match failures.get(&*worker.name) {
+                    Some(failure) => failure.code == Code::DiskStuck,
+                    None => can(worker),
+                };
+                let holders = done.iter().filter_map(|name| snapshot.workers.get(*name)).collect_vec();
+                return Ok(quorum::in_other_zones(&holders, &snapshot, is_slow).cloned().collect());
             }
             for worker in witnesses {
                 awaited.entry(&worker.name).or_insert_with(|| {
@@ -142,22 +153,41 @@ impl Metastore {
         }
     }
 
+    /// Returns once any of these workers has the log this far, or none is up any more.
+    pub(super) async fn mirror_on_any(&self, workers: &[Worker], version: u64) {
+        let mirror = async |worker| loop {
+            match self.mirror_on(worker, 0..=version).await {
+                Err(error) if error.code == Code::DiskStuck => sleep(TRY_AGAIN_AFTER).await,
+                outcome => return outcome,
+            }
+        };
+        let mut replies: FuturesUnordered<_> = workers.iter().map(mirror).collect();
+        while let Some(Err(_)) = replies.next().await {}
+    }
+
     async fn mirror_on(&self, worker: &Worker, versions: RangeInclusive<u64>) -> Result<()> {
         let (checkpoint, version) = versions.into_inner();
         let start = (worker.name.clone(), worker.joined);
-        let mut reach = self.witnesses.reaches.lock().get(&start).copied();
+        let believed = || self.witnesses.reaches.lock().get(&start).copied();
+        let (mut reach, mut turn) = (believed(), None);
         loop {
             let after = match reach {
                 None => version - 1,
+                Some(Reach { end, .. }) if end + (PAGE as u64) < version && turn.is_none() => {
+                    let turns = self.witnesses.long_sends.0.lock().entry(worker.name.clone()).or_default().clone();
+                    turn = Some(turns.lock_owned().await);
+                    reach = believed();
+                    continue;
+                }
                 Some(Reach { end, .. }) if end < version => end,
                 // Only a checkpoint lets it drop the entries before.
                 Some(Reach { oldest, .. }) if oldest < checkpoint => oldest,
                 Some(_) => return Ok(()),
             };
             reach = match self.order(worker, self.catalog.excerpt(after).await?).await {
-                Ok((reach, room)) => {
+                Ok((kept, room)) => {
                     self.witnesses.rooms.note(worker, room);
-                    Some(reach)
+                    Some(kept.added_to(believed()))
                 }
                 Err(error) if error.code == Code::DiskFull => {
                     self.witnesses.rooms.note(worker, 0.0);

@@ -9,7 +9,8 @@
 //! | Up to four | Every host. The homes of the first partition are tried first. | Two hosts | All hosts but one |
 //! | Five or more | Up to seven members, which the log names. Those that stay down are replaced. | Four of seven | Four of seven |
 //!
-//! If the witnesses that are up all lie in one zone, a worker of another keeps the log too, as long as any is prompt.
+//! If the witnesses that are up all lie in one zone, a worker of another keeps the log too. A user's change waits for one
+//! that is slow, as long as it is up.
 //!
 //! # Why no acknowledged change is missed
 //!
@@ -58,7 +59,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Change, Excerpt, History, Reach, Snapshot, Worker};
+use ballpark_catalog::{Change, Excerpt, History, Kept, Reach, Snapshot, Worker};
 use ballpark_error::{Code, Error, Result};
 use ballpark_transport::{Request, Router};
 use parking_lot::Mutex;
@@ -89,6 +90,8 @@ const DEFINITION_WITHIN: Duration = Duration::from_secs(1);
 const RESTART_TAKES: Duration = Duration::from_secs(8);
 /// And for so long after a worker has said that it is stopping, as it does in a rolling restart. A client tries a load for as long.
 const PLANNED_RESTART_TAKES: Duration = Duration::from_secs(60);
+/// How long a user's change waits for a second zone that is up, but slow.
+const ZONE_WITHIN: Duration = Duration::from_secs(30);
 /// How long a snapshot is kept from a query, for its number to be on the witnesses first.
 const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
 /// And then, if they do not have it, for other nodes to note it.
@@ -120,7 +123,7 @@ impl Request for ToWorker<ReadMirror> {
 impl Request for ToWorker<Excerpt> {
     const METHOD: &'static str = "keep_mirror";
     /// With the share of its spare room that is left.
-    type Reply = (Reach, f64);
+    type Reply = (Kept, f64);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -206,6 +209,15 @@ impl<T> ToWorker<T> {
     }
 }
 
+/// When a change waits to be in a second zone.
+#[derive(Clone, Copy, PartialEq)]
+enum Zones {
+    /// While any worker there is up.
+    Up,
+    /// Only while one is prompt.
+    Prompt,
+}
+
 #[derive(Default)]
 pub(crate) struct Witnesses {
     /// By the worker's name and start.
@@ -213,6 +225,7 @@ pub(crate) struct Witnesses {
     outages: reconfigure::Outages,
     bad_disks: reconfigure::Outages,
     laggards: mirroring::Laggards,
+    long_sends: mirroring::LongSends,
     rooms: neighbours::SpareRooms,
     /// Up to this version, every joining of workers is known to be mirrored on earlier ones.
     handed_over: AtomicU64,
@@ -257,10 +270,11 @@ impl Metastore {
         let is_layout = matches!(change, Change::Grow { .. } | Change::Projection(_));
         match self.catalog.commit_if(change, rule).await {
             Ok(snapshot) if is_layout => {
-                _ = self.make_safe_unless(snapshot.version, |waited| waited > DEFINITION_WITHIN).await;
+                let is_late = |waited| waited > DEFINITION_WITHIN;
+                _ = self.make_safe_unless(snapshot.version, Zones::Prompt, is_late).await;
                 Ok(())
             }
-            Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN).await,
+            Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN, Zones::Up).await,
             Err(error) if [Code::TableExists, Code::UnknownTable].contains(&error.code) => {
                 self.witness_nothing().await.and(Err(error))
             }
@@ -271,17 +285,22 @@ impl Metastore {
     /// Returns once a statement that found nothing to do may be acknowledged. It may be the repetition of one that
     /// is not safe yet.
     pub async fn witness_nothing(&self) -> Result<()> {
-        self.make_safe(self.catalog.known().version, DEFINITION_WITHIN).await
+        self.make_safe(self.catalog.known().version, DEFINITION_WITHIN, Zones::Up).await
     }
 
     /// Returns once a load or a correction that has this version may be acknowledged.
     pub async fn witness_load(&self, version: u64) -> Result<()> {
-        self.make_safe(version, LOAD_WITHIN).await
+        self.make_safe(version, LOAD_WITHIN, Zones::Up).await
+    }
+
+    /// The same for one that the cluster makes itself, and that queries may be waiting for.
+    pub async fn witness_own_load(&self, version: u64) -> Result<()> {
+        self.make_safe(version, LOAD_WITHIN, Zones::Prompt).await
     }
 
     /// What comes before every acknowledgment: enough hosts have the log this far, other nodes have noted that, and
     /// the other coordinators have read it, or else will doubt it.
-    async fn make_safe(&self, version: u64, within: Duration) -> Result<()> {
+    async fn make_safe(&self, version: u64, within: Duration, zones: Zones) -> Result<()> {
         let is_late = |waited| {
             let joined = self.catalog.known().workers.values().map(|worker| worker.joined).max().unwrap_or(0);
             let mut lacking = self.witnesses.lacking.lock();
@@ -291,7 +310,7 @@ impl Metastore {
                 && (since.elapsed() > RESTART_TAKES || waited > LOAD_WITHIN)
                 && !self.awaits_a_restart(waited)
         };
-        self.make_safe_unless(version, is_late).await
+        self.make_safe_unless(version, zones, is_late).await
     }
 
     fn awaits_a_restart(&self, waited: Duration) -> bool {
@@ -303,16 +322,25 @@ impl Metastore {
         waited < PLANNED_RESTART_TAKES && !stopped.is_empty()
     }
 
-    async fn make_safe_unless(&self, version: u64, is_late: impl Fn(Duration) -> bool) -> Result<()> {
+    async fn make_safe_unless(&self, version: u64, zones: Zones, is_late: impl Fn(Duration) -> bool) -> Result<()> {
         let began = Instant::now();
-        while let Err(error) = self.witness(version).await {
-            if is_late(began.elapsed()) {
-                let message = format!("the change is made, but is not safe yet: {error}");
-                return Err(Error::transient(Code::OutcomeUnknown, message));
+        let not_safe = |why: String| {
+            Error::transient(Code::OutcomeUnknown, format!("the change is made, but is not safe yet: {why}"))
+        };
+        let slow = loop {
+            match self.witness_promptly(version).await {
+                Ok(slow) => break slow,
+                Err(error) if is_late(began.elapsed()) => return Err(not_safe(error.to_string())),
+                Err(_) => sleep(TRY_AGAIN_AFTER).await,
             }
-            sleep(TRY_AGAIN_AFTER).await;
-        }
+        };
         *self.witnesses.lacking.lock() = None;
+        let left = ZONE_WITHIN.saturating_sub(began.elapsed()).max(DEFINITION_WITHIN);
+        if zones == Zones::Up && timeout(left, self.mirror_on_any(&slow, version)).await.is_err() {
+            let names = waits::names_of(&Vec::from_iter(&slow));
+            let advice = "mend or stop those workers; see `ballpark status`";
+            return Err(not_safe(format!("only one zone has it, since {names} did not sync it in time; {advice}")));
+        }
         self.mark_acknowledged(version).await;
         Ok(())
     }
@@ -371,9 +399,14 @@ impl Metastore {
 
     /// Has the witnesses mirror the log as far as `version`. Those that fail are left out, if a write quorum remains.
     pub async fn witness(&self, version: u64) -> Result<()> {
-        self.mirror(0..=version).await?;
+        self.witness_promptly(version).await.map(drop)
+    }
+
+    /// Returns what [`Self::mirror`] does.
+    async fn witness_promptly(&self, version: u64) -> Result<Vec<Worker>> {
+        let slow = self.mirror(0..=version).await?;
         self.witnesses.witnessed.fetch_max(version, Relaxed);
-        Ok(())
+        Ok(slow)
     }
 
     /// The same for the whole log, and has them drop the entries that a checkpoint has replaced. That takes sending
@@ -382,7 +415,7 @@ impl Metastore {
     pub async fn tend_mirrors(&self, away_after: Duration) -> Result<()> {
         let mirrored = self.mirror(self.catalog.oldest()..=self.catalog.known().version).await;
         self.ask_for_spare_room().await;
-        self.reconfigure_replicas(away_after).await.and(mirrored)
+        self.reconfigure_replicas(away_after).await.and(mirrored).map(drop)
     }
 
     /// The identity of the disk with which this worker is running at its address.

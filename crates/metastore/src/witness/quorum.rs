@@ -12,20 +12,21 @@ pub(super) fn witnesses(snapshot: &Snapshot, available: impl Fn(&Worker) -> bool
     let mut witnesses = of_each_set?.into_iter().flatten().unique_by(|worker| &worker.name).collect_vec();
     // Members are chosen on distinct hosts, but may have moved since.
     let hosts = witnesses.iter().map(|worker| &worker.host).unique().count();
-    witnesses.extend(in_another_zone(&witnesses, snapshot, available));
+    // This one counts towards no quorum.
+    let elsewhere = in_other_zones(&witnesses, snapshot, available).next();
+    witnesses.extend(elsewhere);
     (hosts >= snapshot.hosts_needed()).then_some(witnesses)
 }
 
-/// One more worker, if the witnesses would otherwise all be lost with their zone. It counts towards no quorum.
-fn in_another_zone<'s>(
-    witnesses: &[&Worker],
+/// If the witnesses would all be lost with their zone, the `available` workers that would not.
+pub(super) fn in_other_zones<'s>(
+    witnesses: &[&'s Worker],
     snapshot: &'s Snapshot,
     available: impl Fn(&Worker) -> bool,
-) -> Option<&'s Worker> {
-    let zone = witnesses.iter().map(|it| it.zone.as_ref()).all_equal_value().ok()??;
-    snapshot
-        .one_on_each_host(PARTITION, |worker| worker.zone.as_ref() != Some(zone) && available(worker))
-        .next()
+) -> impl Iterator<Item = &'s Worker> {
+    let zone = witnesses.iter().map(|it| it.zone.as_ref()).all_equal_value().ok().flatten();
+    let is_elsewhere = move |worker: &Worker| worker.zone.as_ref() != zone && available(worker);
+    zone.map(|_| snapshot.one_on_each_host(PARTITION, is_elsewhere)).into_iter().flatten()
 }
 
 /// The same for one replica set.

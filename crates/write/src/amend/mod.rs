@@ -46,10 +46,13 @@ pub(crate) use self::revisions::{
 pub(crate) use self::search::{Found, Search};
 use crate::Writes;
 use crate::access::{Quota, Writer};
+use crate::commit::{Commit, Landed};
 use crate::transaction::{Draft, DraftCommit};
 
 /// Copies that were made or confirmed so lately are not confirmed again.
 const CONFIRMED_FOR: Duration = Duration::from_secs(1);
+/// The refusals that come of another's entry, and that another attempt may get round.
+const OVERTAKEN: [Code; 3] = [Code::Conflict, Code::Swept, Code::TooFewCopies];
 
 /// What the entry does besides deleting and inserting rows.
 #[derive(Default)]
@@ -235,7 +238,7 @@ impl<'a> Amendment<'a> {
         let write = self.entry(basis).await?;
         if !write.changes_anything() && self.terms.alteration.is_none() && self.companion.is_none() {
             // It may have found nothing only because of an earlier attempt, which is not safe yet.
-            self.writes.witness_load(basis.snapshot.version).await?;
+            self.commit(&self.terms.cancellation).acknowledge_earlier(basis.snapshot.version).await?;
             return Ok(Some(Loaded { rows: 0, snapshot: basis.snapshot.version, repeated: false }));
         }
         let writer = self.terms.writer.as_ref().filter(|_| !write.added.is_empty());
@@ -248,9 +251,8 @@ impl<'a> Amendment<'a> {
         }
         self.give_way().await;
         let change = self.after_other_parts(write).await?;
-        self.terms.cancellation.begin_commit()?;
+        let cancellation = self.terms.cancellation.clone();
         let rule = |history: &History| {
-            self.terms.writer.iter().try_for_each(|writer| writer.require_rights(history.latest()))?;
             let now = &self.terms.own_view(history.latest())?;
             let conflict = || Error::transient(Code::Conflict, "rows that matter to it have come or gone");
             let table = same_table(&self.table, now)?;
@@ -260,17 +262,17 @@ impl<'a> Amendment<'a> {
                 self.terms.forgets_files && table.provenance.files != basis.table.provenance.files;
             (!may_miss_rows && !misses_files && is_current(now, table)).then_some(()).ok_or_else(conflict)
         };
-        let (outcome, was_in_doubt) = self.offer(&change, &rule).await;
+        let (outcome, was_in_doubt) = self.offer(&self.commit(&cancellation), &change, &rule).await;
         match outcome {
-            Ok(snapshot) => {
+            Ok(landed) => {
                 self.claimant.end_claim();
                 self.draft.iter().for_each(DraftCommit::mark_committed);
-                self.writes.witness_load(snapshot).await?;
+                let snapshot = landed.acknowledge().await?;
                 Ok(Some(Loaded { rows: self.rows, snapshot, repeated: false }))
             }
             Err(_) if self.has_receipt() => self.earlier(!was_in_doubt).await.map(Some),
             Err(error)
-                if [Code::Conflict, Code::Swept, Code::TooFewCopies].contains(&error.code)
+                if OVERTAKEN.contains(&error.code)
                     || self.draft.as_ref().is_some_and(|draft| draft.was_outdated(&error)) =>
             {
                 self.terms.cancellation.abort_commit();
@@ -305,24 +307,37 @@ impl<'a> Amendment<'a> {
         Ok(())
     }
 
+    fn commit<'c>(&self, cancellation: &'c Cancellation) -> Commit<'c>
+    where
+        'a: 'c,
+    {
+        let commit = match &self.draft {
+            Some(draft) => draft.commit(cancellation),
+            None => self.writes.commit(cancellation),
+        };
+        commit.by(self.terms.writer.clone())
+    }
+
     /// Also returns whether an offer had no reply. Only a change with an id is offered again then.
-    async fn offer(
+    async fn offer<'c>(
         &self,
+        commit: &Commit<'c>,
         change: &Change,
         rule: &(impl Fn(&History) -> Result<()> + Sync),
-    ) -> (Result<u64>, bool) {
-        let offer = || self.delivery.commit_by(self.writes.catalog.commit_if(change.clone(), rule));
+    ) -> (Result<Landed<'c>>, bool) {
+        let offer = || commit.offer_with(&self.delivery, change.clone(), rule);
         let unknown = match offer().await {
             Err(error) if error.code == Code::OutcomeUnknown && self.id().is_some() => error,
             outcome => return (outcome, false),
         };
-        // The first offer was good for one version. A refusal shows that the catalog has gone past that.
         let again = || async {
             match offer().await {
                 Err(error) if [Code::OutcomeUnknown, Code::CatalogUnavailable].contains(&error.code) => {
                     Err(error)
                 }
-                outcome => Ok(outcome),
+                // The first offer was good for one version, and only these show that the catalog has gone past that.
+                Err(error) if OVERTAKEN.contains(&error.code) => Ok(Err(error)),
+                outcome => Ok(outcome.map_err(|error| self.delivery.unless_in_doubt(error))),
             }
         };
         (self.delivery.patiently(again).await.unwrap_or(Err(unknown)), true)
@@ -404,7 +419,8 @@ impl<'a> Amendment<'a> {
         self.claimant.end_claim();
         let Identity { id, provenance, .. } = self.terms.load.clone().unwrap_or_default();
         let loaded = Loaded::earlier(&self.writes.catalog, &self.table.name, &id, provenance.digest)?;
-        self.writes.witness_load(loaded.snapshot).await.map(|()| Loaded { repeated, ..loaded })
+        self.commit(&self.terms.cancellation).acknowledge_earlier(loaded.snapshot).await?;
+        Ok(Loaded { repeated, ..loaded })
     }
 
     /// Removes the files that were certainly not committed. Without this, the sweep finds them.

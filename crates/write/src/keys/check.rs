@@ -210,22 +210,20 @@ pub(crate) async fn set_primary_key(
             require_disjoint(writes, &new, &table_of(&new.definition(), others.collect()), None).await?;
         }
         let is_unchanged = |history: &History| match same_table(history.latest())?.last_loads[0] {
-            mark if mark == table.last_loads[0] || key.is_empty() => writer.require_rights(history.latest()),
+            mark if mark == table.last_loads[0] || key.is_empty() => Ok(()),
             _ => Err(Error::user(Code::KeysUnchecked, "the table has changed")),
         };
         draft.check_keys().await?;
         let change = Change::SetPrimaryKey { table: table.name.clone(), key: key.into() };
         let entry = draft.entry_with(vec![change]).await?;
-        cancellation.begin_commit()?;
-        match writes.catalog.commit_if(entry, is_unchanged).await {
+        match draft.commit(cancellation).by([writer.clone()]).offer(entry, is_unchanged).await {
             Err(error) if error.code == Code::KeysUnchecked || draft.was_outdated(&error) => {
-                cancellation.abort_commit();
                 claimant.has_lost(kept_changing(planned))?;
             }
             outcome => {
-                let version = outcome?.version;
+                let landed = outcome?;
                 draft.mark_committed();
-                return writes.witness_load(version).await;
+                return landed.acknowledge().await.map(drop);
             }
         }
     }

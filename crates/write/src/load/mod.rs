@@ -30,8 +30,10 @@ mod request;
 mod upsert;
 mod widen;
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
-use ballpark_catalog::{Definition, NO_TABLE, Provenance, Snapshot};
+use ballpark_catalog::{Change, Definition, NO_TABLE, Provenance, Snapshot};
 use ballpark_error::{Code, Error, Result};
 use ballpark_lake::{Findings, Places};
 use ballpark_node::Cancellation;
@@ -126,6 +128,8 @@ impl Writes {
             quota.iter().try_for_each(|quota| quota.require_room(&[], &snapshot))?;
             return self.upsert(&request, upsert, (id, &table), rows, turn, cancellation).await;
         }
+        let writer = request.writer.as_ref().map(|it| Writer::of_load(it, &request.table, &[]));
+        let commit = self.commit(cancellation).by(writer);
         if history.receipt(&table.name, &id).is_some() {
             drop(history);
             let digest = match rows {
@@ -133,7 +137,7 @@ impl Writes {
                 Rows::Imported(import) => self.import(&import, &table, None).await?,
             };
             let loaded = Loaded::earlier(&self.catalog, &table.name, &id, digest)?;
-            return self.witness_load(loaded.snapshot).await.map(|()| loaded);
+            return commit.acknowledge_earlier(loaded.snapshot).await.map(|()| loaded);
         }
         request.require_same_table(&history, &table.name, &id)?;
         drop(history);
@@ -158,12 +162,10 @@ impl Writes {
             let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
             let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;
-            let permit = || {
-                self.require_writer(request.writer.as_ref(), &request.table)?;
-                self.require_reader(request.writer.as_ref(), &table.name)
-            };
+            let may_read = || self.require_reader(request.writer.as_ref(), &table.name);
             // The check of keys tells of the table's rows.
-            permit()?;
+            self.require_writer(request.writer.as_ref(), &request.table)?;
+            may_read()?;
             let mut keys = KeyCheck::of_delivery(self, &delivery, &identity.id, few).await?;
             let quota_turn = if quota.is_some() { Some(self.loads.quota_turn.acquire().await) } else { None };
             quota
@@ -172,19 +174,21 @@ impl Writes {
             let maker = request.writer.as_ref().filter(|_| table_id.is_none_or(|id| id == NO_TABLE));
             let owner =
                 maker.filter(|_| request.staging.is_none()).and_then(|it| it.as_owner(&table.name, NO_TABLE));
-            let loaded = loop {
-                let identity = Identity { keys_checked_at: keys.catch_up().await?, ..identity.clone() };
-                cancellation.begin_commit()?;
-                match delivery
-                    .commit_load(table_id, &identity, &carried.refreshes, owner.as_ref(), &permit)
-                    .await
-                {
-                    Err(error) if error.code == Code::KeysUnchecked => cancellation.abort_commit(),
+            let landed = loop {
+                let identity = &Identity { keys_checked_at: keys.catch_up().await?, ..identity.clone() };
+                let (delivery, refreshes, owner) = (&delivery, &carried.refreshes, &owner);
+                let change = |now: Arc<Snapshot>| async move {
+                    let load = delivery.confirm_load(&now, table_id, identity, refreshes).await?;
+                    Ok(Change::together([load].into_iter().chain(owner.clone()).collect()))
+                };
+                match commit.offer_until_in(delivery, &identity.id, change, |_| may_read()).await {
+                    Err(error) if error.code == Code::KeysUnchecked => {}
                     outcome => break outcome?,
                 }
             };
+            let loaded = delivery.loaded(&identity, landed.version)?;
             drop((carried, keys, quota_turn));
-            self.witness_load(loaded.snapshot).await.map(|()| loaded)
+            landed.acknowledge().await.map(|_| loaded)
         }
         .await;
         delivery.clear_away().await;

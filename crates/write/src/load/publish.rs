@@ -22,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::Writes;
 use crate::access::{Caller, Role, Writer};
 use crate::amend::Terms;
+use crate::commit::always;
 use crate::correct::{Besides, correct, count_unmatched};
 use crate::keys::KeyCheck;
 
@@ -198,11 +199,11 @@ impl Writes {
             let owner = writer.as_owner(name, NO_TABLE).filter(|_| !snapshot.tables.contains_key(name));
             let alter = alteration.clone().map(|it| Change::Alter(it.into()));
             let publish = Change::Publish(self.confirm_staged(publication, &snapshot).await?);
-            self.require_writer(Some(writer), name)?;
             Ok(Change::together(alter.into_iter().chain([publish]).chain(owner).collect()))
         };
-        cancellation.begin_commit()?;
-        Ok(delivery.commit_once(&publication.load_id, change).await?.is_some())
+        let commit = self.commit(cancellation).by([Writer::of_load(writer, &publication.table.name, &[])]);
+        // The caller acknowledges it, once its check of keys has given up its claim.
+        Ok(commit.offer_until_in(&delivery, &publication.load_id, change, always).await?.version.is_some())
     }
 
     /// It only appends if there is no table at the very moment that it lands.

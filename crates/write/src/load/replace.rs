@@ -10,6 +10,7 @@ use futures::stream::BoxStream;
 
 use crate::Writes;
 use crate::access::{Quota, Writer};
+use crate::commit::always;
 use crate::transaction::DraftCommit;
 
 /// Until the commit has begun, dropping this changes nothing.
@@ -36,7 +37,8 @@ pub(crate) async fn replace_table(
             )?;
         }
         let mut draft = DraftCommit::of(writes, &writer.caller);
-        loop {
+        let commit = draft.commit(cancellation).by([writer.clone()]);
+        let landed = loop {
             draft.check_keys().await?;
             let draft = &draft;
             let change = |now: Arc<Snapshot>| async move {
@@ -45,17 +47,16 @@ pub(crate) async fn replace_table(
                 (replacement.load_id, replacement.begun) = (Some(load_id.clone()), now.version);
                 let parts =
                     closing.iter().cloned().map(Change::Access).chain([Change::ReplaceTable(replacement)]);
-                let entry = draft.entry_with(parts.collect()).await?;
-                writer.require_rights(&writes.catalog.known())?;
-                cancellation.begin_commit().map(|()| entry)
+                draft.entry_with(parts.collect()).await
             };
-            match delivery.commit_once(load_id, change).await {
-                Err(error) if error.code == Code::KeysUnchecked => cancellation.abort_commit(),
-                outcome => break outcome.map(|_| draft.mark_committed())?,
+            match commit.offer_until_in(delivery, load_id, change, always).await {
+                Err(error) if error.code == Code::KeysUnchecked => {}
+                outcome => break outcome?,
             }
-        }
+        };
+        draft.mark_committed();
         drop(draft);
-        writes.witness_load(writes.catalog.known().version).await
+        landed.acknowledge().await.map(drop)
     }
     .await;
     delivery.clear_away().await;

@@ -12,6 +12,7 @@ use super::lasting::Deferred;
 use crate::Writes;
 use crate::access::{Caller, Quota, Writer};
 use crate::amend::Terms;
+use crate::commit::{Commit, always};
 use crate::correct::after_altering;
 use crate::deadline::unless_overdue;
 use crate::keys::KeyCheck;
@@ -48,6 +49,15 @@ impl<'a> DraftCommit<'a> {
     /// Whether the catalog has refused only what another attempt would work out afresh for the draft.
     pub fn was_outdated(&self, refusal: &Error) -> bool {
         !self.draft.is_empty() && [Code::KeysUnchecked, Code::Swept].contains(&refusal.code)
+    }
+
+    /// It needs the rights to add what is in the draft.
+    pub(crate) fn commit<'c>(&self, cancellation: &'c Cancellation) -> Commit<'c>
+    where
+        'a: 'c,
+    {
+        let names = self.draft.names();
+        self.writes.commit(cancellation).by(names.iter().map(|name| Writer::of_load(&self.caller, name, &[])))
     }
 
     pub fn mark_committed(&self) {
@@ -88,12 +98,11 @@ impl<'a> DraftCommit<'a> {
             *carried = std::mem::take(&mut refreshes).to_vec();
             *keys_checked_at = keys.iter().flatten().find(|it| it.0 == table.name).and_then(|it| it.2);
         }
-        self.require_rights(&writes.catalog.known()).map(|()| changes)
+        self.require_room(&writes.catalog.known()).map(|()| changes)
     }
 
-    fn require_rights(&self, now: &Arc<Snapshot>) -> Result<()> {
+    fn require_room(&self, now: &Arc<Snapshot>) -> Result<()> {
         for name in self.draft.names() {
-            Writer::of_load(&self.caller, &name, &[]).require_rights(now)?;
             if let Some(quota) = Quota::on(&name, &self.caller, now) {
                 quota.require_room(&[], &self.draft.laid_over(now)?)?;
             }
@@ -115,29 +124,27 @@ impl<'a> DraftCommit<'a> {
 
     /// With no lasting change.
     async fn offer_alone(&mut self, cancellation: &Cancellation) -> Result<()> {
-        let writes = self.writes;
+        let (writes, commit) = (self.writes, self.commit(cancellation));
         let Some((table, segments, load_id)) = self.draft.loads().into_iter().next() else {
             let parts = self.parts(&*writes.catalog.latest().await?, &[]).await?;
-            cancellation.begin_commit()?;
-            return writes.define(Change::Together(parts)).await;
+            return commit.define(Change::Together(parts), always).await;
         };
         let carried = writes.refreshes_for(&table, segments).await;
         let (refreshes, delivery) = (&carried.refreshes, writes.delivery(table));
-        let version = loop {
+        let landed = loop {
             self.check_keys().await?;
             let this = &*self;
             let change = |snapshot: Arc<Snapshot>| async move {
-                let parts = this.parts(&snapshot, refreshes).await?;
-                cancellation.begin_commit().map(|()| Change::Together(parts))
+                this.parts(&snapshot, refreshes).await.map(Change::Together)
             };
-            match delivery.commit_once(&load_id, change).await {
-                Err(error) if error.code == Code::KeysUnchecked => cancellation.abort_commit(),
+            match commit.offer_until_in(&delivery, &load_id, change, always).await {
+                Err(error) if error.code == Code::KeysUnchecked => {}
                 outcome => break outcome?,
             }
         };
         self.keys = None;
         drop(carried);
-        writes.witness_load(version.unwrap_or(writes.catalog.known().version)).await
+        landed.acknowledge().await.map(drop)
     }
 }
 
@@ -179,7 +186,8 @@ impl Writes {
         change: &Change,
         cancellation: &Cancellation,
     ) -> Result<()> {
-        let (mut commit, mut attempts) = (DraftCommit::of(self, &writer.caller), 1..ATTEMPTS);
+        let (mut draft, mut attempts) = (DraftCommit::of(self, &writer.caller), 1..ATTEMPTS);
+        let commit = draft.commit(cancellation).by([writer.clone()]);
         // What loads have found of a column goes by its place, and a load may come before the ALTER TABLE lands.
         let moved_findings = |now: &Snapshot| match change {
             Change::Alter(it) if let Some(table) = now.tables.get(&it.table.name) => {
@@ -188,7 +196,7 @@ impl Writes {
             _ => Vec::new(),
         };
         loop {
-            commit.check_keys().await?;
+            draft.check_keys().await?;
             let findings = moved_findings(&self.catalog.known());
             let mut parts = vec![change.clone()];
             match &mut parts[0] {
@@ -199,22 +207,17 @@ impl Writes {
                 }
                 _ => {}
             }
-            let entry = commit.entry_with(parts).await?;
+            let entry = draft.entry_with(parts).await?;
             let rule = |history: &History| {
-                writer.require_rights(history.latest())?;
                 let conflict = || Error::transient(Code::Conflict, "its table kept being loaded; try again");
                 (moved_findings(history.latest()) == findings).then_some(()).ok_or_else(conflict)
             };
-            cancellation.begin_commit()?;
-            match self.define_if(entry, rule).await {
+            match commit.define(entry, rule).await {
                 Err(error)
-                    if (commit.was_outdated(&error)
+                    if (draft.was_outdated(&error)
                         || error.code == Code::Conflict && matches!(change, Change::Alter(_)))
-                        && attempts.next().is_some() =>
-                {
-                    cancellation.abort_commit()
-                }
-                outcome => return outcome.map(|()| commit.mark_committed()),
+                        && attempts.next().is_some() => {}
+                outcome => return outcome.map(|()| draft.mark_committed()),
             }
         }
     }

@@ -439,34 +439,32 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         !self.is_optional && snapshot.copies > 1
     }
 
-    /// Steps 3 and 4, for a load. `owner` goes into the same entry. `permit` is asked between them, since step 3 may wait for long.
-    pub async fn commit_load(
+    /// Step 3, for a load. Returns the change for step 4.
+    pub async fn confirm_load(
         &self,
+        snapshot: &Snapshot,
         table_id: Option<u64>,
         load: &Identity,
         refreshes: &[Refresh],
-        owner: Option<&Change>,
-        permit: &(impl Fn() -> Result<()> + Sync),
-    ) -> Result<Loaded> {
-        let change = |snapshot: Arc<Snapshot>| async move {
-            let segments = self.confirm(&snapshot).await?;
-            permit()?;
-            let Identity { id, provenance, new_files_only, files_seen, keys_checked_at } = load.clone();
-            let load = Change::Load {
-                table: self.table.clone(),
-                table_id,
-                load_id: Some(id),
-                begun: snapshot.version,
-                segments,
-                provenance,
-                new_files_only,
-                files_seen,
-                keys_checked_at,
-                refreshes: refreshes.to_vec(),
-            };
-            Ok(Change::together([load].into_iter().chain(owner.cloned()).collect()))
-        };
-        if let Some(snapshot) = self.commit_once(&load.id, change).await? {
+    ) -> Result<Change> {
+        let Identity { id, provenance, new_files_only, files_seen, keys_checked_at } = load.clone();
+        Ok(Change::Load {
+            table: self.table.clone(),
+            table_id,
+            load_id: Some(id),
+            begun: snapshot.version,
+            segments: self.confirm(snapshot).await?,
+            provenance,
+            new_files_only,
+            files_seen,
+            keys_checked_at,
+            refreshes: refreshes.to_vec(),
+        })
+    }
+
+    /// What a load's client is told, given what [`Self::commit_once`] has returned.
+    pub fn loaded(&self, load: &Identity, version: Option<u64>) -> Result<Loaded> {
+        if let Some(snapshot) = version {
             let rows = self.placed().iter().map(|placed| placed.info.stored_rows).sum();
             return Ok(Loaded { rows, snapshot, repeated: false });
         }
@@ -477,12 +475,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         Ok(Loaded { repeated: !was_ours, ..earlier })
     }
 
-    /// Offers a change that has a load id until it is in. `change` makes it afresh for each attempt, on copies that it has
-    /// just confirmed. Returns its version, or `None` if the id turns out to be in already.
-    pub async fn commit_once<C: Future<Output = Result<Change>>>(
+    /// Repeats steps 3 and 4 of a change that has a load id, until it is in. Returns its version, or `None` if the id turns
+    /// out to be in already.
+    pub async fn commit_once<C: Future<Output = Result<u64>>>(
         &self,
         load_id: &str,
-        change: impl Fn(Arc<Snapshot>) -> C,
+        confirm_and_commit: impl Fn(Arc<Snapshot>) -> C,
     ) -> Result<Option<u64>> {
         let attempt = || async {
             let (snapshot, catalog) = (self.fleet.latest().await?, self.fleet.catalog());
@@ -490,20 +488,27 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                 return Ok(None);
             }
             catalog.referenced().require_not_overtaken(&self.table.name, load_id, self.since)?;
-            match self.commit(change(snapshot).await?).await {
+            match confirm_and_commit(snapshot).await {
                 Err(error) if error.code == Code::RepeatedLoad => Ok(None),
                 outcome => outcome.map(Some),
             }
         };
-        // Whatever stopped the last attempt, an earlier one may have gone in.
-        self.patiently(attempt).await.map_err(|error| {
-            let is_plain = ![Code::OutcomeUnknown, Code::CatalogFull, Code::LoadUndone].contains(&error.code);
-            if is_plain && self.is_in_doubt.load(Ordering::Relaxed) {
-                let message = format!("the catalog may or may not have taken the load; since then, {error}");
-                return Error::transient(Code::OutcomeUnknown, message);
-            }
-            error
-        })
+        self.patiently(attempt).await.map_err(|error| self.unless_in_doubt(error))
+    }
+
+    /// Whether a commit has had no reply.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(Ordering::Relaxed)
+    }
+
+    /// Whatever stopped the last attempt, an earlier one may have gone in, or may yet.
+    pub fn unless_in_doubt(&self, error: Error) -> Error {
+        let is_plain = ![Code::OutcomeUnknown, Code::CatalogFull, Code::LoadUndone].contains(&error.code);
+        if is_plain && self.is_in_doubt() {
+            let message = format!("the catalog may or may not have taken the load; since then, {error}");
+            return Error::transient(Code::OutcomeUnknown, message);
+        }
+        error
     }
 
     /// Step 3, for a correction, which has no id to make it count once. So it is offered to the catalog only once.
@@ -551,15 +556,15 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.commit_by(self.fleet.commit(change)).await
     }
 
-    /// Awaits a commit that names all the outputs.
+    /// Awaits a commit that names all the outputs. They count as offered from the start, since this may be dropped at any moment.
     pub async fn commit_by(&self, commit: impl Future<Output = Result<Arc<Snapshot>>>) -> Result<u64> {
+        let named = self.outputs.lock().iter().flat_map(|it| &it.segments).map(|info| info.id).collect_vec();
+        let newly_offered = named.into_iter().filter(|id| self.offered.lock().insert(*id)).collect_vec();
         let outcome = commit.await;
-        let may_go_in = |error: &Error| [Code::OutcomeUnknown, Code::CatalogFull].contains(&error.code);
-        if outcome.as_ref().err().is_none_or(may_go_in) {
-            self.is_in_doubt.fetch_or(outcome.is_err(), Ordering::Relaxed);
-            let outputs = self.outputs.lock();
-            let offered = outputs.iter().flat_map(|output| &output.segments);
-            self.offered.lock().extend(offered.map(|info| info.id));
+        match outcome.as_ref().map_err(|error| error.code) {
+            Ok(_) => {}
+            Err(Code::OutcomeUnknown | Code::CatalogFull) => self.is_in_doubt.store(true, Ordering::Relaxed),
+            Err(_) => newly_offered.iter().for_each(|id| _ = self.offered.lock().remove(id)),
         }
         outcome.map(|snapshot| snapshot.version)
     }

@@ -331,15 +331,11 @@ async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Re
             }
         }
         delivery.build_in_turns(stream::iter(in_turns).boxed()).await?;
-        delivery
-            .commit_load(
-                table_id,
-                &super::Identity { id: load.to_string(), ..Default::default() },
-                &[],
-                None,
-                &|| Ok(()),
-            )
-            .await
+        let (delivery, load) = (&delivery, &super::Identity { id: load.to_string(), ..Default::default() });
+        let commit = |snapshot: std::sync::Arc<_>| async move {
+            delivery.commit(delivery.confirm_load(&snapshot, table_id, load, &[]).await?).await
+        };
+        delivery.loaded(load, delivery.commit_once(&load.id, commit).await?)
     }
     .await;
     delivery.clear_away().await;

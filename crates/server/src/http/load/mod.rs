@@ -243,8 +243,7 @@ async fn publish(
         }
         gateway.coordinator.publish(&table, request, &caller, &cancellation).await
     };
-    let advice = "send the load to another under the same id, and it will count once";
-    let publishing = gateway.coordinator.unless_cut_off(publishing, advice);
+    let publishing = gateway.coordinator.load_unless_cut_off(publishing, &cancellation);
     Ok(Json(audit.of(publishing).await?))
 }
 

@@ -262,7 +262,7 @@ impl Writes {
         let table = self.catalog.known().tables.get(QUERY_HISTORY).map(|table| table.schema.clone());
         let (mut load_id, mut had) = (name.to_owned(), 0);
         while let Some(receipt) = self.catalog.referenced().receipt_of_history(&load_id) {
-            self.witness_load(receipt.version).await?;
+            self.witness_own_load(receipt.version).await?;
             had += receipt.rows as usize;
             load_id.push('+');
         }
