@@ -98,7 +98,6 @@ def test_JC02_ibis_reads_an_instant_as_it_wrote_it(up):
         assert db.execute(ibis.memtable(frame))["picked_up"][0] == frame["picked_up"][0], zone
 
 
-@pytest.mark.xfail(reason="JC03")
 def test_JC03_a_table_that_is_replaced_under_a_statement_id_is_replaced_once(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE tariffs AS SELECT 1 AS id, 10 AS fee")
@@ -110,7 +109,6 @@ def test_JC03_a_table_that_is_replaced_under_a_statement_id_is_replaced_once(up)
     assert cluster.sql("SELECT fee FROM tariffs") == [[40 if first else 20]]
 
 
-@pytest.mark.xfail(reason="JC04")
 @pytest.mark.parametrize(
     "rows", ["VALUES (2, now())", "SELECT 2, NULL WHERE 2 NOT IN (SELECT id FROM bookings)"], ids=["now", "own_table"]
 )
@@ -390,7 +388,6 @@ def nft():
     os.close(outside)
 
 
-@pytest.mark.xfail(reason="JC21")
 def test_JC21_a_copy_that_may_have_committed_fails_only_with_40003(nft, up):
     cluster = up("--workers 3 --coordinators 2")
     cluster.sql("CREATE TABLE bookings (id BIGINT)")

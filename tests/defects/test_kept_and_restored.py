@@ -427,7 +427,6 @@ def test_JO13_a_table_that_is_dropped_while_a_clock_is_behind_can_be_brought_bac
     cluster.sql("UNDROP TABLE customers")
 
 
-@pytest.mark.xfail(reason="JO14")
 def test_JO14_a_load_outlives_one_of_two_zones_though_the_other_was_slow(up, tmp_path):
     cluster, (variables, switch) = up("--workers 4 --zones 2 --copies 2 --partitions 2"), fault("SLOW_MIRROR", tmp_path)
     lost, slow = zones_of(cluster)

@@ -137,7 +137,6 @@ def outcome(cluster, sql, seconds):
     return update
 
 
-@pytest.mark.xfail(reason="JS01")
 @pytest.mark.slow
 def test_JS01_a_checkpoint_of_the_catalog_does_not_stop_a_feed(start):
     cluster = start(2, "--workers 3 --worker-flag=--threads=2 --coordinator-flag=--history-seconds=96")

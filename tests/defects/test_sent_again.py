@@ -64,7 +64,6 @@ def test_JK02_a_restore_keeps_the_deleted_keys_of_its_version(up, case):
     assert rates(cluster) == [[1, 5]]
 
 
-@pytest.mark.xfail(reason="JK03", strict=False)
 @pytest.mark.parametrize("case", ["counts_twice", "wipes_a_later_load", "control"])
 def test_JK03_a_replacement_that_is_sent_again_under_its_id_counts_once(up, case):
     cluster = up(SMALL)
@@ -80,7 +79,6 @@ def test_JK03_a_replacement_that_is_sent_again_under_its_id_counts_once(up, case
     assert cluster.sql("SELECT id, fee FROM fees ORDER BY id") == [[1, fee], [2, 50]]
 
 
-@pytest.mark.xfail(reason="JK04", strict=False)
 @pytest.mark.parametrize(
     "rows",
     ["VALUES (1, now())", "SELECT COUNT(*), NULL FROM orders", "VALUES (1, NULL)"],

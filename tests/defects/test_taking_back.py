@@ -113,7 +113,6 @@ def test_JW05_a_sync_after_an_undo_does_not_call_a_short_table_in_step(up, tmp_p
         assert cluster.sql(ROWS) == [[1, 10], [2, 20], [3, 30]]
 
 
-@pytest.mark.xfail(reason="JW06")
 def test_JW06_a_replacement_that_is_sent_again_under_its_id_counts_once(up):
     cluster = keyed(up)
     statement = "CREATE OR REPLACE TABLE t AS SELECT id, x + 1 AS x, v FROM t"
@@ -123,7 +122,6 @@ def test_JW06_a_replacement_that_is_sent_again_under_its_id_counts_once(up):
     assert cluster.sql(ROWS) == once
 
 
-@pytest.mark.xfail(reason="JW07")
 def test_JW07_an_insert_that_is_sent_again_under_its_id_is_acknowledged(up):
     cluster = up("--workers 2")
     cluster.sql("CREATE TABLE t (id BIGINT, at TIMESTAMP)")
@@ -258,7 +256,6 @@ class Delay:
                     target.sendall(data)
 
 
-@pytest.mark.xfail(reason="JW14")
 def test_JW14_an_upsert_that_is_refused_after_an_unanswered_offer_does_not_commit(up):
     cluster, delay = up("--workers 3 --catalog etcd"), Delay()
     words = Path(f"/proc/{cluster.nodes['coordinator-0']['pid']}/cmdline").read_text().split("\0")[:-1]

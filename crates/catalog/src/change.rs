@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccessChange, Alteration, Correction, Forgetting, MaskMerge, PeopleChange, ProjectionChange, Proposal,
     Provenance, Publication, Reckoning, Refresh, Replacement, ReplicaSet, RestoredReceipt,
-    RestoredTombstones, Retention, Revert, SchemaChange, Snapshot, Stamp, Stored, Table, TableReplacement,
-    View, Worker, Write,
+    RestoredTombstones, Retention, Revert, SchemaChange, Snapshot, Stamp, StatementRecord, Stored, Table,
+    TableReplacement, View, Worker, Write,
 };
 
 /// It is encoded by position, so a new kind goes at the end. A part of a [`Self::Together`] is followed by the next part, so no
@@ -197,6 +197,8 @@ pub enum Change {
     Stamped(Stamp, Box<Self>),
     Revert(Box<Revert>),
     ForgetVersions(Forgetting),
+    /// The first part of the entry of a statement that has an id.
+    Statement(StatementRecord),
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -206,6 +208,12 @@ impl Change {
     /// One entry for these parts.
     pub fn together(parts: Vec<Self>) -> Self {
         <[_; 1]>::try_from(parts).map_or_else(Self::Together, |[single]| single)
+    }
+
+    /// One entry, in which `first` comes before its parts.
+    pub fn preceded_by(self, first: Self) -> Self {
+        let parts = if let Self::Together(parts) = self { parts } else { vec![self] };
+        Self::together([first].into_iter().chain(parts).collect())
     }
 
     /// What it is made of, in order.
@@ -376,7 +384,7 @@ impl Snapshot {
             Change::MergeMasks(merge) => self.merge_masks(merge),
             Change::Holders { changes, .. } => self.change_holders(changes),
             Change::Alter(alteration) => self.alter(alteration),
-            Change::Receipts { .. } | Change::Precedence { .. } => {}
+            Change::Statement(_) | Change::Receipts { .. } | Change::Precedence { .. } => {}
             Change::ProposeReplicas(set) => {
                 Arc::make_mut(&mut self.replicas).proposal =
                     Some(Proposal { version: self.version, set: set.clone() })

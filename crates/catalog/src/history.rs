@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::log::Tail;
 use crate::mirror::Lineage;
 use crate::precedence::Precedence;
+use crate::statements::Statements;
 use crate::{
     Change, Definition, MaskMerge, Projection, ProjectionChange, QUERY_HISTORY, Replacement, Revision,
     SchemaChange, Snapshot, Stored, Swap, Table, tombstones_owner,
@@ -84,6 +85,9 @@ pub(crate) struct Lasting {
     /// Checkpoints of earlier releases end before this, and those releases read no further.
     #[serde(deserialize_with = "if_present")]
     former: OrdMap<(u64, u64), Definition>,
+    /// A checkpoint has these at its end.
+    #[serde(skip)]
+    pub statements: Statements,
 }
 
 pub(crate) fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
@@ -425,6 +429,10 @@ impl History {
         {
             self.forget_receipts(&made.snapshot);
         }
+        if let [Change::Statement(record), parts @ ..] = entry.change.parts() {
+            let rows = parts.iter().rev().find_map(|part| self.load_in(part)).map_or(0, |load| load.2.rows);
+            self.lasting.statements.note(record, rows, &before, &made.snapshot);
+        }
         made.passing.retain(|(_, stored)| self.departed.get(&stored.info.id) == Some(&(version - 1)));
         made.passing.shrink_to_fit();
         self.versions.push_back(made);
@@ -514,6 +522,7 @@ impl History {
         // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
         let stays =
             |id| id > now.version || now.past.of(id).is_some() || now.tables.values().any(|it| it.id == id);
+        self.lasting.statements.retain_tables(stays);
         self.lasting.retain_former(|id, _| stays(id));
         self.lasting.retain_receipts(|id, _| stays(id));
     }
@@ -605,6 +614,7 @@ impl History {
         lasting.retain_receipts(|_, receipt| receipt.version <= snapshot.version);
         // Those that were restored, ahead of their table, are filed under the version after the one that brought them.
         lasting.retain_former(|id, until| until - u64::from(id >= until) <= snapshot.version);
+        lasting.statements.retain_up_to(snapshot.version);
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }
@@ -686,7 +696,8 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
     let Snapshot { replicas, stashed_history, reckonings, people, access, past, .. } = snapshot;
     let since_18 = (snapshot.saved_masks(), &access.writers, snapshot.saved_zones(), &access.schemas);
-    compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past))
+    let since_19 = &lasting.statements;
+    compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past, since_19))
 }
 
 /// A record whose value is in a zstd frame, as a checkpoint's is from format 18. Neighbouring segments have like statistics.
@@ -707,7 +718,7 @@ fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
     let (body, format) = (verified(record)?, format_of(record));
     let plain = (format >= 18).then(|| decompressed(body)).transpose()?;
     let mut rest = plain.as_deref().unwrap_or(body);
-    let (mut snapshot, lasting): (Snapshot, _) = take(&mut rest)?;
+    let (mut snapshot, mut lasting): (Snapshot, Lasting) = take(&mut rest)?;
     if format >= 15 {
         (snapshot.replicas, snapshot.stashed_history) = take(&mut rest)?;
     }
@@ -725,6 +736,9 @@ fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
     }
     if format >= 18 && !rest.is_empty() {
         snapshot.restore_past(take(&mut rest)?);
+    }
+    if format >= 19 {
+        lasting.statements = take(&mut rest)?;
     }
     Ok((snapshot, lasting))
 }

@@ -17,6 +17,7 @@
 //! - `located`: how those are named to the worker that reads them.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `past`: the earlier versions of tables, which outlast that.
+//! - `statements`: those that were sent under an id, and count once.
 //! - `standing`: whether the log may be believed, or might have been rolled back unseen.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 //! - `replicas`: which workers keep such a copy, and `signature`: why it can be believed.
@@ -53,6 +54,7 @@ mod selection;
 mod signature;
 mod snapshot;
 mod standing;
+mod statements;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -103,6 +105,7 @@ pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary, V
 pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
+pub use statements::{Outcome, StatementId, StatementRecord, Subject};
 pub use tombstones::{RestoredTombstones, tombstones_name, tombstones_owner};
 pub use view::{Origin, View};
 pub use viewer::{Clock, Issuer, Viewer, Viewpoint};

@@ -14,7 +14,12 @@ impl Change {
     /// It is refused once less than this share of the spare room is left.
     pub(crate) fn spare_room_to_leave(&self) -> f64 {
         match self {
-            Self::Together(parts) => parts.iter().map(Self::spare_room_to_leave).fold(0.0, f64::max),
+            Self::Together(parts) => {
+                let changes = parts.iter().filter(|part| !matches!(part, Self::Statement(_)));
+                changes.map(Self::spare_room_to_leave).fold(0.0, f64::max)
+            }
+            // By itself it is of a statement that found nothing to do.
+            Self::Statement(_) => ONLY_ADDS,
             Self::Stamped(_, change) => change.spare_room_to_leave(),
             Self::Found { .. }
             | Self::ForgetVersions(_)

@@ -89,6 +89,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         }
         Change::RestoreTombstones { tombstones, .. } => tombstones.check(now),
         Change::Stamped(..) => Err(Error::bug("a change was offered with a stamp")),
+        Change::Statement(record) => record.check(history),
         Change::Revert(revert) => revert.check(history),
         Change::Alter(alteration) => alteration.check(now),
         Change::Write(write) => write.check(history),

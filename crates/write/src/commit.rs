@@ -5,8 +5,9 @@
 //! 1. A cancel either comes before the offer, or is refused.
 //! 2. The files that it names count as offered before it is, so nothing clears them away if the reply never comes.
 //! 3. Its writers' rights are judged on the very version that it lands on, however long it has waited for that.
-//! 4. After an offer that may yet land, no error says that nothing changed.
-//! 5. It has [`Landed`], and is acknowledged only once the catalog's replicas have it.
+//! 4. The id of its statement, if that has one, is recorded in the same entry.
+//! 5. After an offer that may yet land, no error says that nothing changed.
+//! 6. It has [`Landed`], and is acknowledged only once the catalog's replicas have it.
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use ballpark_replication::Replication;
 use ballpark_replication::ingest::Delivery;
 
 use crate::Writes;
-use crate::access::Writer;
+use crate::access::{Role, Writer};
 
 pub(crate) struct Commit<'a> {
     writes: &'a Writes,
@@ -44,6 +45,16 @@ impl Writes {
     pub(crate) fn commit<'a>(&'a self, cancellation: &'a Cancellation) -> Commit<'a> {
         Commit { writes: self, cancellation, writers: Vec::new() }
     }
+
+    /// For a statement that has found nothing to do. If it has an id, it will do nothing when it is sent again either.
+    pub async fn commit_nothing(&self, writer: &Writer, cancellation: &Cancellation) -> Result<()> {
+        let caller = &writer.caller;
+        let Some(record) = &caller.statement else { return self.witness_nothing().await };
+        if caller.role == Role::Reader {
+            self.allowances.spend(&caller.name, record.id.load_id.len())?;
+        }
+        self.commit(cancellation).by([writer.clone()]).define(Change::Together(Vec::new()), always).await
+    }
 }
 
 impl<'a> Commit<'a> {
@@ -55,7 +66,7 @@ impl<'a> Commit<'a> {
     /// For a change that brings no rows and holds no claim. Returns once it may be acknowledged.
     pub async fn define(&self, change: Change, rule: impl Fn(&History) -> Result<()>) -> Result<()> {
         self.cancellation.begin_commit()?;
-        let outcome = self.writes.define_if(change, |history| self.permits(history, &rule)).await;
+        let outcome = self.writes.define_if(self.entry(change), |history| self.permits(history, &rule)).await;
         outcome.inspect_err(|error| self.note_failure(error))
     }
 
@@ -105,7 +116,14 @@ impl<'a> Commit<'a> {
     }
 
     async fn append(&self, change: Change, rule: impl Fn(&History) -> Result<()>) -> Result<Arc<Snapshot>> {
-        self.writes.catalog.commit_if(change, |history| self.permits(history, &rule)).await
+        self.writes.catalog.commit_if(self.entry(change), |history| self.permits(history, &rule)).await
+    }
+
+    fn entry(&self, change: Change) -> Change {
+        match self.writers.iter().find_map(|writer| writer.caller.statement.clone()) {
+            Some(record) => change.preceded_by(Change::Statement(record)),
+            None => change,
+        }
     }
 
     fn permits(&self, history: &History, rule: impl Fn(&History) -> Result<()>) -> Result<()> {

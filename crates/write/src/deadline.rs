@@ -36,8 +36,7 @@ impl Writes {
                 let advice = "this may have taken effect, so look before you run it on another";
                 Err(Error::transient(Code::OutcomeUnknown, self.cut_off(advice).message))
             }
-            Err(error) if CUT_SHORT.contains(&error.code) && cancellation.is_committing() =>
-            {
+            Err(error) if CUT_SHORT.contains(&error.code) && cancellation.is_committing() => {
                 Err(with_advice(Error::transient(Code::OutcomeUnknown, error.message)))
             }
             Err(error)

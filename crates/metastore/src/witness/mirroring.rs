@@ -174,7 +174,8 @@ impl Metastore {
             let after = match reach {
                 None => version - 1,
                 Some(Reach { end, .. }) if end + (PAGE as u64) < version && turn.is_none() => {
-                    let turns = self.witnesses.long_sends.0.lock().entry(worker.name.clone()).or_default().clone();
+                    let turns =
+                        self.witnesses.long_sends.0.lock().entry(worker.name.clone()).or_default().clone();
                     turn = Some(turns.lock_owned().await);
                     reach = believed();
                     continue;

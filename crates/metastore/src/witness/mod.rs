@@ -322,7 +322,12 @@ impl Metastore {
         waited < PLANNED_RESTART_TAKES && !stopped.is_empty()
     }
 
-    async fn make_safe_unless(&self, version: u64, zones: Zones, is_late: impl Fn(Duration) -> bool) -> Result<()> {
+    async fn make_safe_unless(
+        &self,
+        version: u64,
+        zones: Zones,
+        is_late: impl Fn(Duration) -> bool,
+    ) -> Result<()> {
         let began = Instant::now();
         let not_safe = |why: String| {
             Error::transient(Code::OutcomeUnknown, format!("the change is made, but is not safe yet: {why}"))
@@ -339,7 +344,9 @@ impl Metastore {
         if zones == Zones::Up && timeout(left, self.mirror_on_any(&slow, version)).await.is_err() {
             let names = waits::names_of(&Vec::from_iter(&slow));
             let advice = "mend or stop those workers; see `ballpark status`";
-            return Err(not_safe(format!("only one zone has it, since {names} did not sync it in time; {advice}")));
+            return Err(not_safe(format!(
+                "only one zone has it, since {names} did not sync it in time; {advice}"
+            )));
         }
         self.mark_acknowledged(version).await;
         Ok(())

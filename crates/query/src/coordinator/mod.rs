@@ -24,6 +24,7 @@ mod publisher;
 mod reach;
 mod registry;
 mod repeated_keys;
+mod repeats;
 mod resume;
 mod revocation;
 mod rounds;
@@ -363,7 +364,14 @@ impl QueryEngine {
         let (plan, caller) = (self.planning(request, snapshot.clone(), now, caller), caller.clone());
         let (snapshot, is_resumed) = (snapshot.clone(), request.resume.is_some());
         let cancellation = request.cancellation.clone().unwrap_or_default();
+        let id = request.id_for(&caller);
         async move {
+            if let Some(repeat) = self.repeat_of(id.as_ref().filter(|_| !is_resumed)) {
+                caller.require_not_shut_out(&self.catalog.known().access)?;
+                return Ok(Query::Defines(
+                    repeat.map(|outcome| Ok(statement::lines("result", [outcome?]))).boxed(),
+                ));
+            }
             let statement = self.plan_in_time(plan.await, room, urgent, admitted, &caller).await?;
             if is_resumed && statement::is_change(&statement) {
                 return Err(Error::user(
@@ -372,7 +380,7 @@ impl QueryEngine {
                 ));
             }
             self.require_disk_for(&statement).await?;
-            self.prepare(statement, snapshot, cancellation, caller)
+            self.prepare(statement, snapshot, cancellation, caller, id)
         }
     }
 

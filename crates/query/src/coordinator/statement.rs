@@ -5,8 +5,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{
-    AccessChange, Change, Definition, Projection, QUERY_HISTORY, Snapshot, on_behalf_of, require_table_name,
-    schema_granted_by,
+    AccessChange, Change, Definition, Outcome, Projection, QUERY_HISTORY, Snapshot, StatementId,
+    StatementRecord, Subject, on_behalf_of, require_table_name, schema_granted_by,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::Cancellation;
@@ -128,6 +128,7 @@ impl QueryEngine {
         snapshot: Arc<Snapshot>,
         cancellation: Cancellation,
         caller: Caller,
+        id: Option<StatementId>,
     ) -> Result<Query> {
         let (statement, analyze) = match statement {
             Statement::ExplainAnalyze(inner) => (*inner, true),
@@ -168,49 +169,62 @@ impl QueryEngine {
         let yields = matches!(statement, Statement::CreateTable { if_not_exists: true, .. });
         let user = caller.name.clone();
         let defining = async move {
-            let (this, draft, writer, snapshot, cancellation) =
-                (&self, &draft, &writer, &snapshot, &cancellation);
-            let make = |change| async move {
-                match draft {
-                    Some(draft) => this.define_in_draft(draft, change, writer, snapshot, yields).await,
-                    None => this.define_for(writer, &change, cancellation).await.map_err(with_advice),
-                }
+            let (this, draft, writer, snapshot, cancellation, id) =
+                (&self, &draft, &writer, &snapshot, &cancellation, &id);
+            let make = |change: Option<Change>, outcome: String| async move {
+                let (mut writer, subject) =
+                    (writer.clone(), change.as_ref().map_or(Subject::Other, Subject::of));
+                writer.caller.statement = id.clone().map(|id| StatementRecord {
+                    id,
+                    subject,
+                    outcome: Outcome::Words(outcome.clone()),
+                });
+                let made = match (change, draft) {
+                    (Some(change), Some(draft)) => {
+                        this.define_in_draft(draft, change, &writer, snapshot, yields).await
+                    }
+                    (Some(change), None) => this.define_for(&writer, &change, cancellation).await,
+                    (None, _) if id.is_some() => this.commit_nothing(&writer, cancellation).await,
+                    (None, _) => Ok(()),
+                };
+                this.unless_repeated(id.as_ref(), made.map(|()| outcome)).await.map_err(with_advice)
             };
             self.carry_out(statement, &caller, make).await.map(|outcome| lines("result", outcome))
         };
         Ok(Query::Defines(on_behalf_of(&user, defining).boxed()))
     }
 
-    /// Returns a few words on what was done, and then any warnings.
-    async fn carry_out<M: Future<Output = Result<()>>>(
+    /// Returns a few words on what was done, and then any warnings. `make` is given those words, and no change if the
+    /// catalog has shown that there is nothing to do.
+    async fn carry_out<M: Future<Output = Result<String>>>(
         &self,
         statement: Statement,
         caller: &Caller,
-        make: impl FnOnce(Change) -> M,
+        make: impl Fn(Option<Change>, String) -> M,
     ) -> Result<Vec<String>> {
         let outcome = match statement {
             Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } => {
                 let table = Definition { name: name.clone(), schema, shard_key, time_column };
-                match make(Change::CreateTable(table)).await {
+                match make(Some(Change::CreateTable(table)), format!("created {name}")).await {
                     Err(error) if if_not_exists && error.code == Code::TableExists => {
-                        format!("{name} exists")
+                        make(None, format!("{name} exists")).await?
                     }
-                    created => created.map(|_| format!("created {name}"))?,
+                    created => created?,
                 }
             }
             Statement::DropTable { name, if_exists } => {
-                match make(Change::DropTable { name: name.clone() }).await {
+                match make(Some(Change::DropTable { name: name.clone() }), format!("dropped {name}")).await {
                     Err(error) if if_exists && error.code == Code::UnknownTable => {
-                        format!("there is no {name}")
+                        make(None, format!("there is no {name}")).await?
                     }
-                    dropped => dropped.map(|_| format!("dropped {name}"))?,
+                    dropped => dropped?,
                 }
             }
             Statement::Access(change) => {
-                make(Change::Access(change.clone())).await?;
+                let done = make(Some(Change::Access(change.clone())), "done".into()).await?;
                 let warnings =
                     self.unknown_relations(&change).into_iter().chain(self.unknown_user(&change, caller));
-                return Ok(["done".into()].into_iter().chain(warnings).collect());
+                return Ok([done].into_iter().chain(warnings).collect());
             }
             _ => return Err(Error::bug("a statement was taken for a definition")),
         };

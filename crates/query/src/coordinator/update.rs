@@ -41,7 +41,7 @@ pub struct QueryRequest {
     pub max_step: Option<f64>,
     /// What to do without, in order to measure what it is worth. The answer is the same.
     pub without: Vec<Technique>,
-    /// Makes an INSERT, an UPDATE or a DELETE count once, however often it is sent with this id.
+    /// Makes a change count once, however often it is sent with this id.
     pub statement_id: Option<String>,
     /// Its client goes elsewhere after a silence, and so would rather have a first line that a later one may correct.
     #[serde(skip)]

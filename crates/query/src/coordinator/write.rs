@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{
-    AccessChange, Change, Definition, NO_TABLE, Provenance, Snapshot, Table, TableReplacement, on_behalf_of,
-    require_table_name, staged_for, without_version,
+    AccessChange, Change, Definition, NO_TABLE, Provenance, Snapshot, StatementRecord, Table,
+    TableReplacement, on_behalf_of, require_table_name, staged_for, without_version,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_exact::checked_pieces;
@@ -26,6 +26,7 @@ use ballpark_write::transaction::{Draft, Lasting};
 use futures::{StreamExt, stream};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::repeats::{outcome_of, subject_of};
 use super::run::Run;
 use crate::QueryEngine;
 
@@ -82,22 +83,20 @@ impl Run {
         let user = self.caller.name.clone();
         let changing = on_behalf_of(&user, Box::pin(self.change_despite_new_columns(write, setting)));
         let changing = unless_overdue(timeout, age, cancellation, changing);
-        match engine.change_unless_cut_off(changing, cancellation).await {
+        let outcome = engine.change_unless_cut_off(changing, cancellation).await;
+        match engine.unless_repeated(self.request.id_for(&self.caller).as_ref(), outcome).await {
             Err(error) if [Code::TableExists, Code::TableChanged].contains(&error.code) => {
-                let outcome = self.nothing_left_to_do().await.ok_or(error)?;
-                engine.witness_nothing().await.map(|()| outcome)
+                let nothing = self.nothing_left_to_do().await.ok_or(error)?;
+                Box::pin(self.change(&nothing, setting)).await
             }
             outcome => outcome,
         }
     }
 
-    /// The outcome of a statement with IF NOT EXISTS or IF EXISTS, if somebody else has done its work meanwhile.
-    async fn nothing_left_to_do(&mut self) -> Option<String> {
+    /// The new plan of a statement with IF NOT EXISTS or IF EXISTS, if somebody else has done its work meanwhile.
+    async fn nothing_left_to_do(&mut self) -> Option<Write> {
         let now = self.caller.with_own_changes(self.engine.catalog.known()).ok()?;
-        match self.plan_write_again(&now).await.ok()? {
-            Write::Nothing { outcome } => Some(outcome),
-            _ => None,
-        }
+        self.plan_write_again(&now).await.ok().filter(|write| matches!(write, Write::Nothing { .. }))
     }
 
     /// A statement that is refused because a column was added to its table runs again, as if it had come just after that.
@@ -137,6 +136,10 @@ impl Run {
         let (engine, Setting { draft, cancellation, has_client }) = (self.engine.clone(), setting);
         self.caller.copied = sources_of(write, &self.snapshot);
         draft.inspect(|draft| draft.note_sources(&self.caller.copied));
+        let of_retention = engine.in_view_of_days(write, &self.snapshot).await?;
+        let told = of_retention.as_ref().unwrap_or(write);
+        let record = |id| StatementRecord { id, subject: subject_of(told), outcome: outcome_of(told) };
+        self.caller.statement = self.request.id_for(&self.caller).map(record);
         let writer = Writer::of_write(&self.caller, write, &self.snapshot);
         // A change to a table that the draft has made is made in that at once. Any other waits for the commit.
         let own_draft = draft.filter(|draft| draft.can_take(write, &self.snapshot));
@@ -146,11 +149,10 @@ impl Run {
             into_draft: own_draft.cloned(),
             ..Terms::of(&writer, cancellation)
         };
-        let of_retention = engine.in_view_of_days(write, &self.snapshot).await?;
-        let write = of_retention.as_ref().unwrap_or(write);
+        let write = told;
         let lasting = match write {
             Write::Nothing { outcome } => {
-                return engine.witness_nothing().await.map(|()| outcome.clone());
+                return engine.commit_nothing(&writer, cancellation).await.map(|()| outcome.clone());
             }
             Write::SameLayout { outcome } => return Ok(outcome.clone()),
             Write::Define { change: Change::CreateView { name, view, or_replace }, outcome }
@@ -178,7 +180,10 @@ impl Run {
             Write::PrimaryKey { table, key } if let Some(draft) = own_draft => {
                 let becomes =
                     Definition { schema: with_primary_key(&table.schema, key), ..table.definition() };
-                return engine.alter_in_draft(draft, table, &becomes).await.map(|()| outcome_of(write, 0));
+                return engine
+                    .alter_in_draft(draft, table, &becomes)
+                    .await
+                    .map(|()| outcome_of(write).with(0));
             }
             Write::PrimaryKey { table, key } => Lasting::PrimaryKey(table.clone(), key.clone()),
             Write::Revert { revert, .. } => {
@@ -189,24 +194,26 @@ impl Run {
             Write::Correct(plan) if deferring.is_some() => Lasting::Correct(plan.clone()),
             Write::Correct(plan) => {
                 let besides = Besides { terms, has_client: Some(has_client.clone()), ..Besides::default() };
-                return Ok(outcome_of(write, correct(&engine, plan, besides).await?));
+                return Ok(outcome_of(write).with(correct(&engine, plan, besides).await?));
             }
             Write::Merge(plan) if deferring.is_some() => {
                 Lasting::Merge(self.changes_of(plan, &**has_client).await?, self.snapshot.version)
             }
             Write::Merge(plan) => {
-                return Ok(outcome_of(write, self.merge(plan, terms, &**has_client).await?));
+                return Ok(outcome_of(write).with(self.merge(plan, terms, &**has_client).await?));
             }
             Write::Upsert(plan) => {
                 Lasting::Upsert(plan.clone(), self.select(&plan.rows, &**has_client).await?)
             }
-            Write::Append { .. } => return Ok(outcome_of(write, self.store(write, &writer, setting).await?)),
+            Write::Append { .. } => {
+                return Ok(outcome_of(write).with(self.store(write, &writer, setting).await?));
+            }
         };
         let rows = match deferring {
             Some(draft) => self.defer(lasting, draft, &writer).await?,
             None => lasting.make(&engine, &writer, terms).await?,
         };
-        Ok(outcome_of(write, rows))
+        Ok(outcome_of(write).with(rows))
     }
 
     async fn defer(&self, change: Lasting, draft: &Draft, writer: &Writer) -> Result<u64> {
@@ -224,9 +231,9 @@ impl Run {
         })
     }
 
-    /// Of a statement to which its client has given an id. The prefix keeps that apart from the ids of loads and restores.
+    /// Of a statement to which its client has given an id.
     fn identity(&self) -> Option<Identity> {
-        let id = format!("statement-{}", self.request.statement_id.as_ref()?);
+        let id = self.request.id_for(&self.caller)?.load_id;
         let provenance =
             Provenance { digest: xxh3_128(self.request.sql.as_bytes()), ..Provenance::default() };
         Some(Identity { id, provenance, ..Identity::default() })
@@ -316,6 +323,7 @@ impl Run {
             time_column: name_of(table.time_column),
             table_id: Some(if creates { NO_TABLE } else { self.snapshot.table(&table.name)?.id }),
             load_id: self.identity().map(|it| it.id),
+            digest: self.identity().map(|it| it.provenance.digest),
             schema: if creates { table.schema.clone() } else { rows.schema() },
             writer: Some(self.caller.clone()),
             primary_key: key_names(&table.schema),
@@ -361,27 +369,4 @@ fn sources_of(write: &Write, planned_on: &Snapshot) -> Sources {
     let tables = query.inputs.iter().flat_map(|input| [&input.table, without_version(&input.table)]);
     let tables = Vec::from_iter(tables.filter(|name| Some(staged_for(name)) != own).map(String::from));
     Sources::of(tables.iter(), planned_on)
-}
-
-fn outcome_of(write: &Write, rows: u64) -> String {
-    let rows = format!("{rows} {}", if rows == 1 { "row" } else { "rows" });
-    let verb = match write {
-        Write::Define { outcome, .. }
-        | Write::Revert { outcome, .. }
-        | Write::Nothing { outcome }
-        | Write::SameLayout { outcome } => {
-            return outcome.clone();
-        }
-        Write::PrimaryKey { table, .. } => return format!("altered {}", table.name),
-        Write::Append { table, creates: true, .. } => return format!("created {} with {rows}", table.name),
-        Write::Append { .. } | Write::Upsert(_) => "inserted",
-        Write::Correct(plan) if plan.rewrite.deletes() => "deleted",
-        Write::Correct(_) => "updated",
-        Write::Merge(plan) => match plan.kind {
-            MergeKind::Merge => "merged",
-            MergeKind::Update => "updated",
-            MergeKind::Delete => "deleted",
-        },
-    };
-    format!("{verb} {rows}")
 }

@@ -47,6 +47,9 @@ pub struct Caller {
     /// What the rows that their statement stores were read from.
     #[serde(skip)]
     pub copied: super::Sources,
+    /// Present if their statement has an id. It enters the catalog with the statement's change.
+    #[serde(skip)]
+    pub statement: Option<ballpark_catalog::StatementRecord>,
     #[serde(skip)]
     pub issuer: Issuer,
     /// What was known of the other users when this one's token was shown.
@@ -80,6 +83,7 @@ impl Caller {
             needs_prefix: false,
             transaction: None,
             copied: Default::default(),
+            statement: None,
             address: None,
             issuer: Issuer::default(),
             directory: None,

@@ -130,9 +130,10 @@ impl Writes {
         }
         let writer = request.writer.as_ref().map(|it| Writer::of_load(it, &request.table, &[]));
         let commit = self.commit(cancellation).by(writer);
-        if history.receipt(&table.name, &id).is_some() {
+        if let Some(receipt) = history.receipt(&table.name, &id) {
             drop(history);
             let digest = match rows {
+                _ if request.digest == Some(receipt.digest) => receipt.digest,
                 Rows::Sent(batches) => self.digest(batches, &table, &mut turn).await?,
                 Rows::Imported(import) => self.import(&import, &table, None).await?,
             };
@@ -156,6 +157,7 @@ impl Writes {
                     self.import(&import, &table, Some(&delivery)).await?
                 }
             };
+            let digest = request.digest.unwrap_or(digest);
             let provenance = Provenance { digest, files: request.files.into_iter().collect() };
             let LoadRequest { new_files_only, files_seen, .. } = request;
             let identity = Identity { id, provenance, new_files_only, files_seen, keys_checked_at: None };

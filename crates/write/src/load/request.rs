@@ -31,6 +31,8 @@ pub struct LoadRequest {
     /// Without this, the rows are only added.
     pub upsert: Option<Upsert>,
     pub load_id: Option<String>,
+    /// Tells a repeat from another load under its id, in place of the rows' digest. A statement's rows may differ each time.
+    pub digest: Option<u128>,
     /// No other load has this id, so whichever table has had it is this load's.
     pub id_is_random: bool,
     /// The catalog's version before its first attempt. A table that has had its id since, under this name, is its own.
@@ -61,6 +63,7 @@ impl Default for LoadRequest {
         Self {
             table,
             table_id: None,
+            digest: None,
             id_is_random: false,
             since: None,
             shard_key,

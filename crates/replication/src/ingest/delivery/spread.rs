@@ -159,14 +159,14 @@ impl Failures {
         !self.0.contains_key(&worker.name)
     }
 
-    /// Rows stay in one zone only while the others are down, and not if one answers but is full, or cannot fetch them.
+    /// Rows stay in one zone only while the others are down, and not if one answers but cannot fetch or store them.
     fn require_two_zones(&self, holders: &[Holder], snapshot: &Snapshot) -> Result<()> {
         let holders = || holders.iter().map(|holder| &snapshot.workers[&holder.worker]);
         if self.0.is_empty() || snapshot.copies == 1 || count_zones(holders()) > 1 {
             return Ok(());
         }
-        let mut refusals =
-            self.0.iter().filter(|(_, error)| [Code::DiskFull, Code::NoCopy].contains(&error.code));
+        let of_one_that_is_up = [Code::DiskFull, Code::DiskFailed, Code::DiskStuck, Code::Io, Code::NoCopy];
+        let mut refusals = self.0.iter().filter(|(_, error)| of_one_that_is_up.contains(&error.code));
         let elsewhere =
             refusals.find(|(name, _)| count_zones(holders().chain([&snapshot.workers[*name]])) > 1);
         elsewhere.map_or(Ok(()), |(_, error)| Err(error.clone().during("the rows must be in two zones")))
