@@ -15,7 +15,7 @@ Reading every way to a commit showed more of the kind:
 **Fix.** What a change takes is worked out from the change itself, in `access/right.rs`, and is asked for both when it is planned and after its last wait, in each attempt.
 The token is judged anew then. Comparing the role with the one at the statement's start would not do, since a Sync is authenticated by itself.
 
-A load that has been handed to the catalog is not called back. It can wait there behind an undo that has precedence, for up to 32 s. Other changes are asked in the catalog's own rule.
+A load that had been handed to the catalog was not called back, which was [mended later](a-waiting-load-outlived-its-token.md).
 
 **Test.** tests/defects/test_rights_at_commit.py.
 
