@@ -16,7 +16,7 @@ def test_N14_a_load_that_waits_for_its_turn_in_the_catalog_ends_with_its_token(u
     cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
     token = cluster.issue("ada", "admin")
     restart(cluster, "coordinator-0", variables)
-    files = lambda: len(list(cluster.dir.glob("data/worker-0/segments/*.segment")))  # noqa: E731
+    files = lambda: len(list(cluster.dir.glob("data/worker-0/segments/*.segment")))
     eventually(lambda: cluster.sql("SELECT * FROM t", token=token))
     with ThreadPoolExecutor() as pool:
         switch.touch()
