@@ -68,7 +68,11 @@ def test_a_repeated_grant_does_not_undo_a_revocation(cluster, t):
 
 @pytest.mark.parametrize(
     "other",
-    ["INSERT INTO {t}_source SELECT 3", "DROP TABLE {t}_source", "CREATE OR REPLACE TABLE {t}_source AS SELECT 9 AS id"],
+    [
+        "INSERT INTO {t}_source SELECT 3",
+        "DROP TABLE {t}_source",
+        "CREATE OR REPLACE TABLE {t}_source AS SELECT 9 AS id",
+    ],
     ids=["same_rows", "drop", "replacement"],
 )
 def test_another_statement_under_a_used_id_is_refused(cluster, t, other):

@@ -3,6 +3,8 @@
 //! A repeat cannot be planned first: what it names may have been renamed or dropped since, by itself or by others. So the
 //! statement's own entry begins with a [`StatementRecord`], which is found by the id, the user and the text.
 
+use std::sync::Arc;
+
 use ballpark_error::{Code, Error, Result};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -97,7 +99,7 @@ struct Done {
 
 /// By [`StatementId::key`].
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Statements(OrdMap<(u128, u128), std::sync::Arc<Done>>);
+pub(crate) struct Statements(OrdMap<(u128, u128), Arc<Done>>);
 
 impl Statements {
     pub fn note(&mut self, record: &StatementRecord, rows: u64, before: &Snapshot, after: &Snapshot) {
@@ -105,6 +107,13 @@ impl Statements {
         let (subject, outcome) = (record.subject.clone(), record.outcome.with(rows));
         let done = Done { subject, table_id: table.map(|it| it.id), version: after.version, outcome };
         self.0.insert(record.id.key(), done.into());
+    }
+
+    /// For a table that gets another id.
+    pub fn hand_over(&mut self, from: u64, to: u64) {
+        for (key, done) in self.0.clone().iter().filter(|(_, done)| done.table_id == Some(from)) {
+            self.0.insert(*key, Done { table_id: Some(to), ..Done::clone(done) }.into());
+        }
     }
 
     /// Forgets the changes to the rows of all other tables.

@@ -210,7 +210,7 @@ impl Gateway {
         let (outcome, caller) = (audit.of(loading).await, &caller.name);
         audit.entry.rows_read = outcome.as_ref().ok().map(|loaded| loaded.rows);
         match &outcome {
-            Ok(loaded @ Loaded { rows, snapshot, repeated }) => {
+            Ok(loaded @ Loaded { rows, snapshot, repeated, .. }) => {
                 self.metrics.loaded(loaded, began.elapsed());
                 tracing::info!(caller, table, rows, snapshot, repeated, "load acknowledged");
             }

@@ -466,7 +466,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn loaded(&self, load: &Identity, version: Option<u64>) -> Result<Loaded> {
         if let Some(snapshot) = version {
             let rows = self.placed().iter().map(|placed| placed.info.stored_rows).sum();
-            return Ok(Loaded { rows, snapshot, repeated: false });
+            return Ok(Loaded::new(rows, snapshot));
         }
         let earlier =
             Loaded::earlier(self.fleet.catalog(), &self.table.name, &load.id, load.provenance.digest)?;
