@@ -22,6 +22,7 @@ use crate::log::Tail;
 use crate::mirror::Lineage;
 use crate::past::Descent;
 use crate::precedence::Precedence;
+use crate::statements::Statements;
 use crate::{
     Change, Definition, KeptFile, MaskMerge, Projection, ProjectionChange, QUERY_HISTORY, Replacement,
     Revert, Revision, SchemaChange, Snapshot, Stored, Swap, Table, Write, tombstones_owner,
@@ -89,6 +90,9 @@ pub(crate) struct Lasting {
     /// A checkpoint stores this at its end, since format 18 lacks it.
     #[serde(skip)]
     descent: Descent,
+    /// And these.
+    #[serde(skip)]
+    pub statements: Statements,
 }
 
 pub(crate) fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
@@ -124,7 +128,9 @@ impl Lasting {
     /// The table gets the id `version`. All its ids stay used, and so do those of a table whose place it takes.
     fn revert(&mut self, revert: &Revert, before: &Snapshot, version: u64) {
         // A new field must say here what becomes of it.
-        let Self { cluster: _, secret: _, lineage: _, receipts: _, former: _, descent: _ } = self;
+        let Self { cluster: _, secret: _, lineage: _, receipts: _, former: _, descent: _, statements: _ } =
+            self;
+        self.statements.hand_over(revert.to.table_id, version);
         self.hand_over(revert.to.table_id, version);
         self.descent.hand_over(revert.to.table_id, version);
         self.descent.cut(version, version, revert.back_to(before));
@@ -476,6 +482,10 @@ impl History {
         {
             self.forget_receipts(&made.snapshot);
         }
+        if let [Change::Statement(record), parts @ ..] = entry.change.parts() {
+            let rows = parts.iter().rev().find_map(|part| self.load_in(part)).map_or(0, |load| load.2.rows);
+            self.lasting.statements.note(record, rows, &before, &made.snapshot);
+        }
         made.passing.retain(|(_, stored)| self.departed.get(&stored.info.id) == Some(&(version - 1)));
         made.passing.shrink_to_fit();
         self.versions.push_back(made);
@@ -571,6 +581,7 @@ impl History {
         // A table's id is the version that makes it. A checkpoint may have restored receipts under one that is to come.
         let stays =
             |id| id > now.version || now.past.of(id).is_some() || now.tables.values().any(|it| it.id == id);
+        self.lasting.statements.retain_tables(stays);
         self.lasting.retain_former(|id, _| stays(id));
         self.lasting.retain_receipts(|id, _| stays(id));
         self.lasting.descent.retain(|id, _| stays(id));
@@ -664,6 +675,7 @@ impl History {
         lasting.descent.retain(|_, version| version <= snapshot.version);
         // Those that were restored, ahead of their table, are filed under the version after the one that brought them.
         lasting.retain_former(|id, until| until - u64::from(id >= until) <= snapshot.version);
+        lasting.statements.retain_up_to(snapshot.version);
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }
@@ -753,7 +765,7 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
     let Snapshot { replicas, stashed_history, reckonings, people, access, past, .. } = snapshot;
     let since_18 = (snapshot.saved_masks(), &access.writers, snapshot.saved_zones(), &access.schemas);
-    let since_19 = (past.notes(), &lasting.descent);
+    let since_19 = (past.notes(), &lasting.descent, &lasting.statements);
     compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past, since_19))
 }
 
@@ -797,6 +809,7 @@ fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
     if format >= 19 {
         snapshot.past.restore_notes(take(&mut rest)?);
         lasting.descent = take(&mut rest)?;
+        lasting.statements = take(&mut rest)?;
     }
     Ok((snapshot, lasting))
 }

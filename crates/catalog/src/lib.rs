@@ -18,6 +18,7 @@
 //! - `located`: how those are named to the worker that reads them.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `past`: the earlier versions of tables, which outlast that.
+//! - `statements`: those that were sent under an id, and count once.
 //! - `standing`: whether the log may be believed, or might have been rolled back unseen.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 //! - `replicas`: which workers keep such a copy, and `signature`: why it can be believed.
@@ -55,6 +56,7 @@ mod selection;
 mod signature;
 mod snapshot;
 mod standing;
+mod statements;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -75,9 +77,9 @@ pub use exposure::{Source, is_within, narrowed};
 pub use history::{Fingerprint, History, Receipt, RestoredReceipt};
 pub use located::{Located, LocatedSegment, SegmentSpec};
 pub use log::etcd::{Etcd, EtcdAccess};
-pub use log::{Log, LogSize, Tail};
+pub use log::{Log, LogSize, PAGE, Tail};
 pub use masks::{MaskFiles, MaskMerge, PlacedMask};
-pub use mirror::{Excerpt, Mirror, Reach};
+pub use mirror::{Excerpt, Kept, Mirror, Reach};
 pub use names::{
     DATABASE, PRIVATE_SCHEMA, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, all_tables_in, is_personal_to, is_temporary,
     is_temporary_at, personal_schema_of, private_schema, schema_granted_by, stored_name, temporary_schema,
@@ -108,6 +110,7 @@ pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary, V
 pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
+pub use statements::{Outcome, StatementId, StatementRecord, Subject};
 pub use tombstones::{RestoredTombstones, tombstones_name, tombstones_owner};
 pub use view::{Origin, View};
 pub use viewer::{Clock, Issuer, Viewer, Viewpoint};
