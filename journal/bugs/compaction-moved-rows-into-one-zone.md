@@ -10,4 +10,8 @@
 
 **Test.** `test_KC02_*` in tests/defects/test_upkeep_and_restores.py. Its control leaves out the `grow`.
 
-**Open.**
+**Fix.** `upkeep/zones`: a merge of segments or of masks is not committed if files that were in two zones would be replaced by one that is in one. Nor is it begun while only one zone answers.
+
+**Cost.** While all zones but one are down, older files are not merged, split or purged. New ones are.
+
+**Left.** Once the zone has been away for `--away-seconds`, repair stops listing its copies, and compaction goes on.

@@ -8,6 +8,6 @@
 
 **Cause.** The name is stored in lower case. `setting` in crates/write/src/access/caller.rs allows for that in a user's name, and not in a group's.
 
-**Fix.** Open.
+**Fix.** With [the grants that did nothing](grants-that-did-nothing.md).
 
 **Test.** `KB04` in tests/defects/test_connectors.py.

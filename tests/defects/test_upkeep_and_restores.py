@@ -79,7 +79,7 @@ def test_KC01_a_restore_deletes_no_rows_that_the_retention_held(up, tmp_path, at
     assert count(cluster, "restored") == 20
 
 
-@with_and_without("grows", "KC02: compaction replaces rows that are in two zones with rows in one")
+@pytest.mark.parametrize("grows", [False, True])
 def test_KC02_rows_that_were_in_both_zones_outlive_either(up, grows):
     """The table is not written to while the first zone's workers are down."""
     cluster = up("--workers 6 --zones 2 --partitions 2 --layout fixed")

@@ -31,9 +31,15 @@ pub struct Backup {
     pub format: u32,
     pub cluster: uuid::Uuid,
     pub snapshot: u64,
-    /// When it was made, in seconds since 1970, by the clock of the command that made it. Older backups do not say.
+    /// When it was made, in seconds since 1970, by the later of the cluster's clock and the command's. Older backups do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made: Option<u64>,
+    /// The versions that its place kept beside it, since a store's listing may lack one. Older backups do not say.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub kept: BTreeSet<u64>,
+    /// Every other version up to this one had been pruned, whether or not its list was still there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pruned: Option<u64>,
     /// How many workers could copy its files side by side. No place's list has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub workers: Option<usize>,
@@ -131,7 +137,9 @@ impl Backup {
     /// How the id begins of a load that restores a table.
     pub const LOAD_ID: &str = "restored from a backup";
     pub const LIST_FILE: &str = "backup.json";
-    pub const FORMAT: u32 = 9;
+    /// The commands that read only 9 would remove files of the versions that a place keeps.
+    pub const FORMAT: u32 = 10;
+    pub const OLDEST_FORMAT: u32 = 9;
     /// The note of a restore is a staging table of this name, whose column is named after the backup.
     pub const UNFINISHED: &str = "unfinished restore";
 
@@ -383,7 +391,9 @@ impl Writes {
             format: Backup::FORMAT,
             cluster,
             snapshot: snapshot.version,
-            made: None,
+            made: UNIX_EPOCH.elapsed().ok().map(|it| it.as_secs()),
+            kept: BTreeSet::new(),
+            pruned: None,
             workers: Some(snapshot.workers.len()),
             witnessed: None,
             folders: BTreeSet::new(),
@@ -403,6 +413,7 @@ impl Writes {
     pub async fn restore_access(&self, mut access: BackedUpAccess, caller: &Caller) -> Result<()> {
         let latest = self.catalog.latest().await?;
         access.spare(latest.tables.keys().filter(|name| *name != QUERY_HISTORY), &latest.access.writers);
+        access.narrow_to(&latest.access);
         let change = AccessChange::Restore(access);
         if caller.require_not_shut_out(&latest.access.after(&change)).is_err() {
             let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
@@ -418,17 +429,6 @@ impl Writes {
     pub async fn restore_owner(&self, table: &str, owner: String) -> Result<()> {
         let table_id = self.catalog.latest().await?.table(table)?.id;
         self.define(Change::Schema(SchemaChange::SetOwner { table_id, owner })).await
-    }
-
-    /// Takes some of a backup's `closed`.
-    pub async fn restore_readers(&self, mut closed: BTreeMap<String, BTreeSet<String>>) -> Result<()> {
-        let access = &self.catalog.latest().await?.access;
-        // A name that no grant has named may be closed here too, and gets no reader that it has not.
-        for (name, readers) in &mut closed {
-            let own = access.readers_of(name);
-            readers.retain(|reader| own.contains(PUBLIC) || own.contains(reader));
-        }
-        self.define(Change::Access(AccessChange::RestoreReaders(closed))).await
     }
 
     /// Comes after the grants, and before any table or view of the backup is made. Whatever the grants say, it closes the views
