@@ -237,8 +237,8 @@ def test_KB07_two_syncs_of_a_table_with_a_key_both_go_on(cluster: Cluster, tmp_p
     assert both_go_on("keyed", "PRIMARY KEY")
 
 
-def connect(cluster: Cluster, token: str | None = None) -> psycopg.Connection:
-    port = urlsplit(cluster.urls[0]).port
+def connect(cluster: Cluster, token: str | None = None, coordinator: int = 0) -> psycopg.Connection:
+    port = urlsplit(cluster.urls[coordinator]).port
     return psycopg.connect(host="127.0.0.1", port=port, user="any", password=token or cluster.token, autocommit=True)
 
 
@@ -349,3 +349,67 @@ def test_KB15_create_on_public_is_given_or_refused(cluster: Cluster) -> None:
         admin.execute("CREATE SCHEMA sandbox")
         control(is_given_or_refused("sandbox") and ids(cluster, "sandbox.own") == [1])
         assert is_given_or_refused("public")
+
+
+@open_bug("KB16: a backup takes the time that the last one wrote down for its age")
+def test_KB16_one_backup_by_a_late_clock_costs_no_version(cluster: Cluster, tmp_path: Path) -> None:
+    places = [Path("/usr/lib"), Path(__file__).parents[2] / ".tools/debian/usr/lib"]
+    library = next(it for place in places for it in place.glob("*/faketime/libfaketimeMT.so.1"))
+    cluster.sql("CREATE TABLE nightly (id BIGINT)")
+
+    def versions_after(place: Path, third_clock: str) -> int:
+        for clock in ("+0d", "+0d", third_clock, "+0d"):
+            cluster.sql("INSERT INTO nightly VALUES (1)")
+            variables = {"LD_PRELOAD": str(library), "FAKETIME": clock, "DONT_FAKE_MONOTONIC": "1"}
+            cluster.run("backup", place, env=variables, check=clock == "+0d")
+        return len(re.findall(r"^\d+ ", cluster.run("restore", place, "--list").stdout, re.MULTILINE))
+
+    control(versions_after(tmp_path / "on_time", "+0d") == 4)
+    # The late one may be refused.
+    assert versions_after(tmp_path / "late", "-40d") >= 3
+
+
+@open_bug("KB17: public.t.x is taken for the column of a subquery's alias or WITH table that is called t")
+@pytest.mark.parametrize(
+    "subquery",
+    ["SELECT 1 FROM refunds {name}", "WITH {name} AS (SELECT id FROM refunds) SELECT 1 FROM {name}"],
+    ids=["alias", "with"],
+)
+def test_KB17_a_column_with_its_schema_is_of_the_stored_table(cluster: Cluster, subquery: str) -> None:
+    def left_by(name: str) -> list[int]:
+        cluster.sql("CREATE OR REPLACE TABLE orders AS SELECT * FROM (VALUES (1), (2)) v (id)")
+        cluster.sql("CREATE OR REPLACE TABLE refunds AS SELECT 2 AS id")
+        exists = f"EXISTS ({subquery.format(name=name)} WHERE {name}.id = public.orders.id)"
+        is_answered(cluster, f"DELETE FROM public.orders WHERE {exists}", cluster.token)
+        return ids(cluster, "orders")
+
+    control(left_by("refunded") == [1])
+    # It may be refused, as it is in any other schema.
+    assert left_by("orders") in ([1], [1, 2])
+
+
+@open_bug("KB18: the change that meets the loss of the temporary tables makes its connection forget that it had any")
+def test_KB18_a_repeated_change_does_not_reach_the_namesake_of_a_lost_temporary_table(
+    up: Callable[[str], Cluster],
+) -> None:
+    cluster = up("--workers 2 --coordinators 2 --catalog etcd")
+
+    def shared_rows(table: str, first: str) -> list[int]:
+        with connect(cluster, coordinator=1) as db:
+            db.execute(f"CREATE TABLE {table} AS SELECT 1 AS id")
+            db.execute(f"CREATE TEMP TABLE {table} AS SELECT 2 AS id")
+            (temporary,) = [name for name, *_ in cluster.sql("SHOW TABLES") if name.endswith(f".{table}")]
+            cluster.pause("coordinator-1")
+            # As the other coordinator does by itself after two minutes.
+            cluster.sql(f'DROP TABLE "{temporary}"')
+            db.pgconn.send_query(f"{first} FROM {table}".encode())
+            db.pgconn.flush()
+            cluster.resume("coordinator-1")
+            while db.pgconn.get_result():
+                pass
+            runs(db, f"DELETE FROM {table}")
+        return ids(cluster, table)
+
+    control(shared_rows("after_a_query", "SELECT id") == [1])
+    # The coordinator may learn of the loss before it reads the statement.
+    assert all(shared_rows(f"after_change_{trial}", "DELETE") == [1] for trial in range(12))
