@@ -413,3 +413,86 @@ def test_KB18_a_repeated_change_does_not_reach_the_namesake_of_a_lost_temporary_
     control(shared_rows("after_a_query", "SELECT id") == [1])
     # The coordinator may learn of the loss before it reads the statement.
     assert all(shared_rows(f"after_change_{trial}", "DELETE") == [1] for trial in range(12))
+
+
+@open_bug("KB19: a replacement forgets the table's files, and `sync` looks only for three rows of the first")
+def test_KB19_sync_does_not_double_a_table_that_was_cleaned_up(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text("id\n1\n2\n3\n")
+    (tmp_path / "b.csv").write_text("id\n4\n5\n")
+
+    def has_no_row_twice(table: str, left_out: int) -> bool:
+        cluster.run("sync", table, tmp_path)
+        cluster.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table} WHERE id <> {left_out}")
+        cluster.run("sync", table, tmp_path, check=False)
+        return len(rows := ids(cluster, table)) == len(set(rows))
+
+    control(has_no_row_twice("without_a_later_row", 4))
+    assert has_no_row_twice("without_the_first_row", 1)
+
+
+@open_bug("KB20: a reader with CREATE on a schema is not the owner of the tables that they have made there")
+def test_KB20_whoever_dropped_their_own_table_can_bring_it_back(cluster: Cluster) -> None:
+    cluster.sql("CREATE SCHEMA drafts")
+    cluster.sql("GRANT CREATE ON SCHEMA drafts TO reader, loader")
+
+    def comes_back(user: str) -> bool:
+        with connect(cluster, cluster.tokens[user]) as db:
+            db.execute(f"CREATE TABLE drafts.of_{user} AS SELECT 1 AS id")
+            db.execute(f"DROP TABLE drafts.of_{user}")
+            return runs(db, f"UNDROP TABLE drafts.of_{user}")
+
+    control(comes_back("loader"))
+    assert comes_back("reader")
+
+
+@open_bug("KB21: anybody's private table is exempt from the check for new readers, and not only one's own")
+@pytest.mark.parametrize(
+    "copy", ["INSERT INTO {} SELECT id FROM secret", "CREATE OR REPLACE TABLE {} AS SELECT id FROM secret"]
+)
+def test_KB21_an_admins_copy_gives_closed_rows_no_reader_through_a_private_table(cluster: Cluster, copy: str) -> None:
+    cluster.sql("CREATE OR REPLACE TABLE secret AS SELECT 42 AS id")
+    cluster.sql("REVOKE SELECT ON secret FROM PUBLIC")
+    cluster.sql("CREATE OR REPLACE TABLE notes (id BIGINT)")
+    with connect(cluster) as admin, connect(cluster, cluster.tokens["reader"]) as reader:
+        reader.execute("CREATE OR REPLACE TABLE private.notes (id BIGINT)")
+
+        def leaks(as_admin: str, as_reader: str) -> bool:
+            runs(admin, copy.format(as_admin))
+            return runs(reader, sql := f"SELECT id FROM {as_reader}") and reader.execute(sql).fetchall() == [(42,)]
+
+        control(not leaks("notes", "notes"))
+        assert not leaks('"private:reader".notes', "private.notes")
+
+
+@open_bug("KB22: a listing can have a new file and lack an older one, whose changes are then applied last")
+def test_KB22_sync_applies_a_feeds_files_in_the_order_of_their_names(cluster: Cluster, tmp_path: Path) -> None:
+    def stale_keys(table: str, *flags: str) -> list[int]:
+        (folder := tmp_path / table).mkdir()
+        # A long folder is read in many calls, and in no order.
+        for number in range(20_000):
+            (folder / f"_{number}").touch()
+        cluster.sql(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, v BIGINT)")
+        command = ["sync", table, folder, "--upsert", *flags]
+        is_done, written = threading.Event(), [0]
+
+        def write_in_order() -> None:
+            while not is_done.wait(0.005) and written[0] < 3000:
+                for version in (1, 2):
+                    (folder / ".new").write_text(f"id,v\n{written[0]},{version}\n")
+                    (folder / ".new").rename(folder / f"{written[0]:06}-{version}.csv")
+                written[0] += 1
+
+        (writer := threading.Thread(target=write_in_order)).start()
+        try:
+            eventually(lambda: written[0])
+            for _ in range(8):
+                cluster.run(*command, check=False)
+        finally:
+            is_done.set()
+            writer.join()
+        # To refuse a file that comes too late would be sound.
+        is_refused = cluster.run(*command, check=False).returncode != 0
+        return [] if is_refused else ids(cluster, f"{table} WHERE v = 1")
+
+    control(not stale_keys("by_version", "--version-column", "v") and ids(cluster, "by_version"))
+    assert not stale_keys("by_name")
