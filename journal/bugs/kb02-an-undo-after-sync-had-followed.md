@@ -2,7 +2,7 @@
 
 **Found by.** A model tester of the clients and connectors.
 
-**How it showed.** `sync --primary-key --follow-deletions` loaded two appends to a Delta table, and followed an `OPTIMIZE`. An undo of the second load took its rows out. Every later `sync` said "in step", and the rows stayed away. In two random histories with an undo, `sync` instead failed with `duplicate_key`, which was not traced.
+**How it showed.** `sync --primary-key --follow-deletions` loaded two appends to a Delta table, and followed an `OPTIMIZE`. An undo of the second load took its rows out. Every later `sync` said "in step", and the rows stayed away.
 
 **Promise.** An undo changes the record of files with the rows, and `sync` leaves the table equal to a version of its source (docs/keys.md).
 

@@ -6,7 +6,7 @@
 
 **Promise.** No statement gives closed rows a new reader, and only one's own private tables are exempt (docs/sharing.md).
 
-**Cause.** Not traced. A private table has no grants (crates/catalog/src/access.rs), so it seems to count as having no reader, whoever writes it.
+**Cause.** `readers_of` in crates/catalog/src/access.rs gives a private table no reader, whoever writes it. The checks for new readers go by that.
 
 **Fix.** Open.
 

@@ -496,3 +496,33 @@ def test_KB22_sync_applies_a_feeds_files_in_the_order_of_their_names(cluster: Cl
 
     control(not stale_keys("by_version", "--version-column", "v") and ids(cluster, "by_version"))
     assert not stale_keys("by_name")
+
+
+@open_bug(
+    "KB23: an undo works the record of files out from revisions, and a restored table has none for its earlier files"
+)
+@pytest.mark.parametrize(
+    "way_back",
+    ["RESTORE TABLE {table} TO VERSION AS OF {version}", "DROP TABLE {table}; UNDROP TABLE {table}"],
+    ids=["restore", "undrop"],
+)
+def test_KB23_an_undone_replacement_gives_a_restored_table_its_files_back(
+    cluster: Cluster, tmp_path: Path, way_back: str
+) -> None:
+    def after_an_undo(table: str, earlier: str) -> list[int]:
+        (folder := tmp_path / table).mkdir()
+        (folder / "a.csv").write_text("id\n1\n2\n")
+        (folder / "b.csv").write_text("id\n3\n4\n")
+        cluster.run("sync", table, folder)
+        version = cluster.last(f"SELECT id FROM {table}")["snapshot"]
+        cluster.sql(f"UPDATE {table} SET id = id WHERE id = 4")
+        cluster.run("query", input=earlier.format(table=table, version=version))
+        (folder / "a.csv").write_text("id\n1\n7\n")
+        (load_id,) = re.findall(r"as load (\w+)", cluster.run("sync", table, folder, "--follow-deletions").stdout)
+        cluster.run("undo", table, load_id, check=False)
+        cluster.run("sync", table, folder, "--follow-deletions")
+        return ids(cluster, table)
+
+    name = way_back.split()[0].lower()
+    control(after_an_undo(f"without_{name}", "SELECT 1") == [1, 3, 4, 7])
+    assert after_an_undo(f"with_{name}", way_back) == [1, 3, 4, 7]
