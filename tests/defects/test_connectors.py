@@ -236,8 +236,8 @@ def test_KB07_two_syncs_of_a_table_with_a_key_both_go_on(cluster: Cluster, tmp_p
     assert both_go_on("keyed", "PRIMARY KEY")
 
 
-def connect(cluster: Cluster, token: str | None = None) -> psycopg.Connection:
-    port = urlsplit(cluster.urls[0]).port
+def connect(cluster: Cluster, token: str | None = None, coordinator: int = 0) -> psycopg.Connection:
+    port = urlsplit(cluster.urls[coordinator]).port
     return psycopg.connect(host="127.0.0.1", port=port, user="any", password=token or cluster.token, autocommit=True)
 
 
@@ -348,3 +348,180 @@ def test_KB15_create_on_public_is_given_or_refused(cluster: Cluster) -> None:
         admin.execute("CREATE SCHEMA sandbox")
         control(is_given_or_refused("sandbox") and ids(cluster, "sandbox.own") == [1])
         assert is_given_or_refused("public")
+
+
+@open_bug("KB16: a backup takes the time that the last one wrote down for its age")
+def test_KB16_one_backup_by_a_late_clock_costs_no_version(cluster: Cluster, tmp_path: Path) -> None:
+    places = [Path("/usr/lib"), Path(__file__).parents[2] / ".tools/debian/usr/lib"]
+    library = next(it for place in places for it in place.glob("*/faketime/libfaketimeMT.so.1"))
+    cluster.sql("CREATE TABLE nightly (id BIGINT)")
+
+    def versions_after(place: Path, third_clock: str) -> int:
+        for clock in ("+0d", "+0d", third_clock, "+0d"):
+            cluster.sql("INSERT INTO nightly VALUES (1)")
+            variables = {"LD_PRELOAD": str(library), "FAKETIME": clock, "DONT_FAKE_MONOTONIC": "1"}
+            cluster.run("backup", place, env=variables, check=clock == "+0d")
+        return len(re.findall(r"^\d+ ", cluster.run("restore", place, "--list").stdout, re.MULTILINE))
+
+    control(versions_after(tmp_path / "on_time", "+0d") == 4)
+    # The late one may be refused.
+    assert versions_after(tmp_path / "late", "-40d") >= 3
+
+
+@open_bug("KB17: public.t.x is taken for the column of a subquery's alias or WITH table that is called t")
+@pytest.mark.parametrize(
+    "subquery",
+    ["SELECT 1 FROM refunds {name}", "WITH {name} AS (SELECT id FROM refunds) SELECT 1 FROM {name}"],
+    ids=["alias", "with"],
+)
+def test_KB17_a_column_with_its_schema_is_of_the_stored_table(cluster: Cluster, subquery: str) -> None:
+    def left_by(name: str) -> list[int]:
+        cluster.sql("CREATE OR REPLACE TABLE orders AS SELECT * FROM (VALUES (1), (2)) v (id)")
+        cluster.sql("CREATE OR REPLACE TABLE refunds AS SELECT 2 AS id")
+        exists = f"EXISTS ({subquery.format(name=name)} WHERE {name}.id = public.orders.id)"
+        is_answered(cluster, f"DELETE FROM public.orders WHERE {exists}", cluster.token)
+        return ids(cluster, "orders")
+
+    control(left_by("refunded") == [1])
+    # It may be refused, as it is in any other schema.
+    assert left_by("orders") in ([1], [1, 2])
+
+
+@open_bug("KB18: the change that meets the loss of the temporary tables makes its connection forget that it had any")
+def test_KB18_a_repeated_change_does_not_reach_the_namesake_of_a_lost_temporary_table(
+    up: Callable[[str], Cluster],
+) -> None:
+    cluster = up("--workers 2 --coordinators 2 --catalog etcd")
+
+    def shared_rows(table: str, first: str) -> list[int]:
+        with connect(cluster, coordinator=1) as db:
+            db.execute(f"CREATE TABLE {table} AS SELECT 1 AS id")
+            db.execute(f"CREATE TEMP TABLE {table} AS SELECT 2 AS id")
+            (temporary,) = [name for name, *_ in cluster.sql("SHOW TABLES") if name.endswith(f".{table}")]
+            cluster.pause("coordinator-1")
+            # As the other coordinator does by itself after two minutes.
+            cluster.sql(f'DROP TABLE "{temporary}"')
+            db.pgconn.send_query(f"{first} FROM {table}".encode())
+            db.pgconn.flush()
+            cluster.resume("coordinator-1")
+            while db.pgconn.get_result():
+                pass
+            runs(db, f"DELETE FROM {table}")
+        return ids(cluster, table)
+
+    control(shared_rows("after_a_query", "SELECT id") == [1])
+    # The coordinator may learn of the loss before it reads the statement.
+    assert all(shared_rows(f"after_change_{trial}", "DELETE") == [1] for trial in range(12))
+
+
+@open_bug("KB19: a replacement forgets the table's files, and `sync` looks only for three rows of the first")
+def test_KB19_sync_does_not_double_a_table_that_was_cleaned_up(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text("id\n1\n2\n3\n")
+    (tmp_path / "b.csv").write_text("id\n4\n5\n")
+
+    def has_no_row_twice(table: str, left_out: int) -> bool:
+        cluster.run("sync", table, tmp_path)
+        cluster.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table} WHERE id <> {left_out}")
+        cluster.run("sync", table, tmp_path, check=False)
+        return len(rows := ids(cluster, table)) == len(set(rows))
+
+    control(has_no_row_twice("without_a_later_row", 4))
+    assert has_no_row_twice("without_the_first_row", 1)
+
+
+@open_bug("KB20: a reader with CREATE on a schema is not the owner of the tables that they have made there")
+def test_KB20_whoever_dropped_their_own_table_can_bring_it_back(cluster: Cluster) -> None:
+    cluster.sql("CREATE SCHEMA drafts")
+    cluster.sql("GRANT CREATE ON SCHEMA drafts TO reader, loader")
+
+    def comes_back(user: str) -> bool:
+        with connect(cluster, cluster.tokens[user]) as db:
+            db.execute(f"CREATE TABLE drafts.of_{user} AS SELECT 1 AS id")
+            db.execute(f"DROP TABLE drafts.of_{user}")
+            return runs(db, f"UNDROP TABLE drafts.of_{user}")
+
+    control(comes_back("loader"))
+    assert comes_back("reader")
+
+
+@open_bug("KB21: anybody's private table is exempt from the check for new readers, and not only one's own")
+@pytest.mark.parametrize(
+    "copy", ["INSERT INTO {} SELECT id FROM secret", "CREATE OR REPLACE TABLE {} AS SELECT id FROM secret"]
+)
+def test_KB21_an_admins_copy_gives_closed_rows_no_reader_through_a_private_table(cluster: Cluster, copy: str) -> None:
+    cluster.sql("CREATE OR REPLACE TABLE secret AS SELECT 42 AS id")
+    cluster.sql("REVOKE SELECT ON secret FROM PUBLIC")
+    cluster.sql("CREATE OR REPLACE TABLE notes (id BIGINT)")
+    with connect(cluster) as admin, connect(cluster, cluster.tokens["reader"]) as reader:
+        reader.execute("CREATE OR REPLACE TABLE private.notes (id BIGINT)")
+
+        def leaks(as_admin: str, as_reader: str) -> bool:
+            runs(admin, copy.format(as_admin))
+            return runs(reader, sql := f"SELECT id FROM {as_reader}") and reader.execute(sql).fetchall() == [(42,)]
+
+        control(not leaks("notes", "notes"))
+        assert not leaks('"private:reader".notes', "private.notes")
+
+
+@open_bug("KB22: a listing can have a new file and lack an older one, whose changes are then applied last")
+def test_KB22_sync_applies_a_feeds_files_in_the_order_of_their_names(cluster: Cluster, tmp_path: Path) -> None:
+    def stale_keys(table: str, *flags: str) -> list[int]:
+        (folder := tmp_path / table).mkdir()
+        # A long folder is read in many calls, and in no order.
+        for number in range(20_000):
+            (folder / f"_{number}").touch()
+        cluster.sql(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, v BIGINT)")
+        command = ["sync", table, folder, "--upsert", *flags]
+        is_done, written = threading.Event(), [0]
+
+        def write_in_order() -> None:
+            while not is_done.wait(0.005) and written[0] < 3000:
+                for version in (1, 2):
+                    (folder / ".new").write_text(f"id,v\n{written[0]},{version}\n")
+                    (folder / ".new").rename(folder / f"{written[0]:06}-{version}.csv")
+                written[0] += 1
+
+        (writer := threading.Thread(target=write_in_order)).start()
+        try:
+            eventually(lambda: written[0])
+            for _ in range(8):
+                cluster.run(*command, check=False)
+        finally:
+            is_done.set()
+            writer.join()
+        # To refuse a file that comes too late would be sound.
+        is_refused = cluster.run(*command, check=False).returncode != 0
+        return [] if is_refused else ids(cluster, f"{table} WHERE v = 1")
+
+    control(not stale_keys("by_version", "--version-column", "v") and ids(cluster, "by_version"))
+    assert not stale_keys("by_name")
+
+
+@open_bug(
+    "KB23: an undo works the record of files out from revisions, and a restored table has none for its earlier files"
+)
+@pytest.mark.parametrize(
+    "way_back",
+    ["RESTORE TABLE {table} TO VERSION AS OF {version}", "DROP TABLE {table}; UNDROP TABLE {table}"],
+    ids=["restore", "undrop"],
+)
+def test_KB23_an_undone_replacement_gives_a_restored_table_its_files_back(
+    cluster: Cluster, tmp_path: Path, way_back: str
+) -> None:
+    def after_an_undo(table: str, earlier: str) -> list[int]:
+        (folder := tmp_path / table).mkdir()
+        (folder / "a.csv").write_text("id\n1\n2\n")
+        (folder / "b.csv").write_text("id\n3\n4\n")
+        cluster.run("sync", table, folder)
+        version = cluster.last(f"SELECT id FROM {table}")["snapshot"]
+        cluster.sql(f"UPDATE {table} SET id = id WHERE id = 4")
+        cluster.run("query", input=earlier.format(table=table, version=version))
+        (folder / "a.csv").write_text("id\n1\n7\n")
+        (load_id,) = re.findall(r"as load (\w+)", cluster.run("sync", table, folder, "--follow-deletions").stdout)
+        cluster.run("undo", table, load_id, check=False)
+        cluster.run("sync", table, folder, "--follow-deletions")
+        return ids(cluster, table)
+
+    name = way_back.split()[0].lower()
+    control(after_an_undo(f"without_{name}", "SELECT 1") == [1, 3, 4, 7])
+    assert after_an_undo(f"with_{name}", way_back) == [1, 3, 4, 7]
