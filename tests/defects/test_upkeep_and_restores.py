@@ -101,6 +101,25 @@ def test_KC02_rows_that_were_in_both_zones_outlive_either(up, grows):
     cluster.check("SELECT SUM(id) FROM t")
 
 
+@with_and_without("merges", "KC02: compaction replaces rows that are in two zones with rows in one")
+def test_KC02_so_do_small_loads(up, merges):
+    """Only the rows of the load that was made during the outage may be lost."""
+    cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
+    for number in range(3 if merges else 1):
+        cluster.load("t", f"SELECT range + 100 * {number} AS id FROM range(100)")
+    stopped, lost = zones_of(cluster)
+    assert files_of(cluster, *stopped) == files_of(cluster, *lost)
+
+    for worker in stopped:
+        cluster.kill(worker)
+    cluster.load("t", "SELECT range + 1000 AS id FROM range(100)")
+    comes_about(lambda: table_status(cluster, "t")["segments"] == 1, 5)
+    lose_disks(cluster, *lost)
+    cluster.manage("up")
+
+    assert sum(segment["rows"] for segment in json.loads(cluster.run("lost", "--json").stdout)) <= 100
+
+
 @with_and_without("is_read_only", "KC03: a zone whose disks refuse writes is passed over as if it were down")
 def test_KC03_a_load_is_in_both_zones_while_both_answer(faulty, is_read_only):  # noqa: F811
     cluster = faulty("--workers 4 --zones 2 --partitions 1")
@@ -209,13 +228,21 @@ def test_KC07_a_zone_that_returns_keeps_its_copies(faulty, is_swept_soon):  # no
     for worker in returning:
         cluster.harm(worker, "slow")
         cluster.resume(worker)
-    eventually(lambda: files - files_of(cluster, *returning) or not table_status(cluster, "t")["in_one_zone"])
+    swept = set()
+
+    def is_decided():
+        swept.update(files - files_of(cluster, *returning))
+        return swept or not table_status(cluster, "t")["in_one_zone"]
+
+    eventually(is_decided, seconds=120)
     lose_disks(cluster, *lost)
     cluster.mend()
     cluster.manage("up")
 
     assert json.loads(cluster.run("lost", "--json").stdout) == []
     cluster.check("SELECT SUM(id) FROM t")
+    # They may have been fetched again just before the other zone went.
+    assert not swept
 
 
 @with_and_without("is_url", "KC08: a URL of an unknown kind is taken for a folder")
@@ -249,3 +276,29 @@ def expire_old_days_on_full_disks(folder):
 @with_and_without("is_full", "KC09: on full disks a retention removes nothing, not even whole files")
 def test_KC09_a_retention_frees_a_full_disk(tmp_path, is_full):
     alone(expire_old_days_on_full_disks if is_full else expire_old_days, tmp_path)
+
+
+@with_and_without("keeps_the_disks", "KC10: a table's line in the status ignores copies that are known to be missing")
+def test_KC10_the_status_says_which_table_has_no_copy(up, keeps_the_disks):
+    cluster = up("--workers 3 --copies 2 --partitions 1")
+    cluster.load("t", "SELECT range AS id FROM range(1000)")
+    holders = [name for name in cluster.nodes if name.startswith("worker") and files_of(cluster, name)]
+    for worker in holders:
+        cluster.kill(worker)
+    for worker in holders:
+        folder = Path(cluster.nodes[worker]["data_dir"])
+        shutil.rmtree(folder / "segments" if keeps_the_disks else folder)
+    cluster.manage("up")
+    eventually(lambda: (status(cluster)["upkeep"] or {}).get("unreachable_segments"))
+    table = table_status(cluster, "t")
+    assert (table["short_of_copies"], table["unreachable"]) == (1, 1)
+
+
+@with_and_without("is_rolling", "KC11: `cluster restart` has a retired worker join again")
+def test_KC11_a_restart_leaves_a_retired_worker_out(up, is_rolling):
+    cluster = up("--workers 3 --copies 2 --partitions 1")
+    cluster.run("retire", "worker-2")
+    eventually(lambda: len(status(cluster)["workers"]) == 2)
+    for verb in ["restart"] if is_rolling else ["down", "up"]:
+        cluster.manage(verb)
+    assert [worker["name"] for worker in status(cluster)["workers"]] == ["worker-0", "worker-1"]
