@@ -8,6 +8,8 @@
 
 **Cause.** `FromItem` in crates/sql/src/qualify.rs has no schema for an alias, a `WITH` table and a table in `public` alike. So they are not seen to be namesakes, and the planner binds the column to the innermost.
 
-**Fix.** Open.
+**Fix.** `sql/shadowed` follows each such column outwards, and refuses it if it passes a namesake before it finds its table. Refusing every statement with such a namesake, as other schemas do, would have refused `WITH orders AS (SELECT public.orders.id FROM public.orders)`, which tools write.
+
+**Cost.** Such a statement needs an alias.
 
 **Test.** `KB17` in tests/defects/test_connectors.py.

@@ -8,6 +8,10 @@
 
 **Cause.** A local folder is read in many calls and in no order (crates/lake/src/list/folder.rs), so a listing can have a new file and lack one that came before it. `catch_up` in crates/ballpark/src/client/load/sync.rs loads that one at its next look, though the table has had a later name.
 
-**Fix.** Open.
+**Fix.** A feed is listed twice, and the second listing is cut after the last name of the first. All files before that one were there when the second began. Refusing a file that comes after a later name would have stopped feeds with a folder for each partition.
+
+**Cost.** One more listing at each look.
+
+**Left.** In such a feed the folders before the last are still written during the second listing, and the race remains there. A version column ends it.
 
 **Test.** `KB22` in tests/defects/test_connectors.py.

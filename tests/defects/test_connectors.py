@@ -368,7 +368,6 @@ def test_KB16_one_backup_by_a_late_clock_costs_no_version(cluster: Cluster, tmp_
     assert versions_after(tmp_path / "late", "-40d") >= 3
 
 
-@open_bug("KB17: public.t.x is taken for the column of a subquery's alias or WITH table that is called t")
 @pytest.mark.parametrize(
     "subquery",
     ["SELECT 1 FROM refunds {name}", "WITH {name} AS (SELECT id FROM refunds) SELECT 1 FROM {name}"],
@@ -463,7 +462,6 @@ def test_KB21_an_admins_copy_gives_closed_rows_no_reader_through_a_private_table
         assert not leaks('"private:reader".notes', "private.notes")
 
 
-@open_bug("KB22: a listing can have a new file and lack an older one, whose changes are then applied last")
 def test_KB22_sync_applies_a_feeds_files_in_the_order_of_their_names(cluster: Cluster, tmp_path: Path) -> None:
     def stale_keys(table: str, *flags: str) -> list[int]:
         (folder := tmp_path / table).mkdir()

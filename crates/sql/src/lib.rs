@@ -52,6 +52,7 @@ mod repeats;
 mod rules;
 mod scalar;
 mod scopes;
+mod shadowed;
 pub mod shorthand;
 mod sieves;
 mod simplify;

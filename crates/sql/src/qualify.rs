@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use crate::limits::flow;
 use crate::names::{normalize, parts_of};
+use crate::shadowed::{FromItem, Scope};
 use crate::versions;
 use crate::visit::visit_expressions_mut;
 
@@ -26,11 +27,12 @@ pub fn qualified(mut statement: Statement, snapshot: &Snapshot) -> Result<Statem
         ));
     }
     let mut qualify =
-        Qualify { snapshot, is_view, scopes: Vec::new(), froms: vec![Vec::new()], items: Vec::new() };
+        Qualify { snapshot, is_view, scopes: Vec::new(), froms: vec![Scope::default()], items: Vec::new() };
     if let ControlFlow::Break(error) = statement.visit(&mut qualify) {
         return Err(error);
     }
-    if qualify.items.iter().all(|item| item.schema.is_none()) {
+    qualify.end_scope()?;
+    if qualify.items.iter().all(|item| schema_apart(item).is_none()) {
         return Ok(statement);
     }
     let outcome = visit_expressions_mut(&mut statement, |expr| match expr {
@@ -68,30 +70,10 @@ struct Qualify<'a> {
     is_view: bool,
     /// One for each query that the visit is in.
     scopes: Vec<WithTables>,
-    /// The items so far of the statement's own FROM, and of each SELECT that the visit is in.
-    froms: Vec<Vec<FromItem>>,
-    /// Those of the whole statement.
+    /// The statement's own, and one for each query and SELECT that the visit is in.
+    froms: Vec<Scope>,
+    /// The items of the whole statement.
     items: Vec<FromItem>,
-}
-
-/// DataFusion takes `t.x` and `s.t.x` for one column, so it cannot tell items apart that differ only in their schemas.
-#[derive(Clone, PartialEq)]
-struct FromItem {
-    /// `None` for an alias, a WITH table, or a table in `public`.
-    schema: Option<String>,
-    name: String,
-}
-
-impl FromItem {
-    fn require_no_namesake(&self, others: &[Self]) -> Result<()> {
-        if others.iter().any(|other| other.name == self.name && other != self) {
-            return Err(Error::user(
-                Code::BadSql,
-                format!("two tables here are called {}; give one an alias", self.name),
-            ));
-        }
-        Ok(())
-    }
 }
 
 struct WithTables {
@@ -101,18 +83,30 @@ struct WithTables {
 }
 
 impl Qualify<'_> {
-    /// Takes the schema off a column that is written as `schema.table.column`. Its table may be spelled otherwise by now.
-    fn shorten(&self, column: &mut Vec<Ident>) -> Result<()> {
-        let [.., schema, table, _] = &column[..] else { return Ok(()) };
+    /// The table of a column that is written as `schema.table.column`.
+    fn table_of(&self, column: &[Ident]) -> Option<FromItem> {
+        let [.., schema, table, _] = column else { return None };
         let written = normalize(schema);
-        let Ok(schema) = self.snapshot.schema_named(&written) else { return Ok(()) };
-        let item =
-            FromItem { schema: (schema != PUBLIC_SCHEMA).then(|| schema.into()), name: normalize(table) };
-        if self.items.contains(&item) {
-            item.require_no_namesake(&self.items)?;
+        Some(FromItem {
+            schema: Some(self.snapshot.schema_named(&written).ok()?.into()),
+            name: normalize(table),
+        })
+    }
+
+    /// Takes the schema off such a column. Its table may be spelled otherwise by now.
+    fn shorten(&self, column: &mut Vec<Ident>) -> Result<()> {
+        if let Some(table) = self.table_of(column).filter(|table| self.items.contains(table)) {
+            require_no_namesake(&table, &self.items)?;
             column.drain(..column.len() - 2);
         }
         Ok(())
+    }
+
+    /// Returns its items.
+    fn end_scope(&mut self) -> Result<Vec<FromItem>> {
+        let mut ended = self.froms.pop().unwrap_or_default();
+        ended.end(self.froms.last_mut().unwrap_or(&mut Scope::default()))?;
+        Ok(ended.items)
     }
 
     fn add(&mut self, table: &mut TableFactor) -> Result<()> {
@@ -139,13 +133,13 @@ impl Qualify<'_> {
                 FromItem { schema: None, name: normalize(&alias.name) }
             }
             Table { name, .. } if let Ok((schema, name)) = parts_of(name) => {
-                FromItem { schema: schema.filter(|it| it != PUBLIC_SCHEMA), name }
+                FromItem { schema: schema.or_else(|| is_stored.then(|| PUBLIC_SCHEMA.into())), name }
             }
             _ => return Ok(()),
         };
         if let Some(from) = self.froms.last_mut() {
-            item.require_no_namesake(from)?;
-            from.push(item.clone());
+            require_no_namesake(&item, &from.items)?;
+            from.items.push(item.clone());
         }
         self.items.push(item);
         Ok(())
@@ -179,6 +173,19 @@ impl Qualify<'_> {
     }
 }
 
+/// DataFusion takes `t.x` and `s.t.x` for one column, so it cannot tell items apart that differ only in their schemas.
+fn require_no_namesake(item: &FromItem, others: &[FromItem]) -> Result<()> {
+    match others.iter().any(|other| other.name == item.name && schema_apart(other) != schema_apart(item)) {
+        true => Err(item.namesake_error()),
+        false => Ok(()),
+    }
+}
+
+/// `None` for what is planned without a schema.
+fn schema_apart(item: &FromItem) -> Option<&str> {
+    item.schema.as_deref().filter(|schema| *schema != PUBLIC_SCHEMA)
+}
+
 impl VisitorMut for Qualify<'_> {
     type Break = Error;
 
@@ -187,6 +194,7 @@ impl VisitorMut for Qualify<'_> {
         let names = tables.map(|table| normalize(&table.alias.name)).collect();
         let visible = usize::from(query.with.as_ref().is_some_and(|with| with.recursive));
         self.scopes.push(WithTables { names, visible });
+        self.froms.push(Scope::default());
         ControlFlow::Continue(())
     }
 
@@ -196,16 +204,31 @@ impl VisitorMut for Qualify<'_> {
         if let Some(outer) = self.scopes.last_mut() {
             outer.visible += 1;
         }
-        ControlFlow::Continue(())
+        flow(self.end_scope().map(drop))
     }
 
     fn pre_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
-        self.froms.push(Vec::new());
+        self.froms.push(Scope::default());
         ControlFlow::Continue(())
     }
 
+    /// Its query's ORDER BY sees its items too.
     fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
-        self.froms.pop();
+        let items = self.end_scope();
+        flow(items.map(|items| {
+            if let Some(query) = self.froms.last_mut() {
+                query.items = items;
+            }
+        }))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::CompoundIdentifier(column) = expr
+            && let Some(table) = self.table_of(column)
+            && let Some(scope) = self.froms.last_mut()
+        {
+            scope.seek(table);
+        }
         ControlFlow::Continue(())
     }
 

@@ -82,7 +82,18 @@ fn may_pass(error: &Error, has_lapsed: bool) -> bool {
 
 /// What the table has had, and what the source has. In this order, a file that another command has just loaded is never taken for one that is gone.
 async fn look(client: &Client, target: &Target) -> Result<(Sources, Arc<Listing>)> {
-    Ok((client.sources(&target.table, None).await?, target.list().await?))
+    let (had, listing) = (client.sources(&target.table, None).await?, target.list().await?);
+    let is_feed = target.upsert().is_some() && !listing.is_table();
+    Ok((had, if is_feed { without_gaps(target, &listing).await? } else { listing }))
+}
+
+/// A listing is not of one moment, so it can have a new file and lack the one before it, whose changes would then be applied
+/// last. All the files that come before the last of the `first` listing were there when it ended, so a second one has them.
+async fn without_gaps(target: &Target, first: &Listing) -> Result<Arc<Listing>> {
+    let last = first.files.iter().map(File::name).max();
+    let mut second = Arc::into_inner(target.list().await?).expect("it has just been made");
+    second.files.retain(|file| Some(file.name()) <= last);
+    Ok(Arc::new(second))
 }
 
 impl Job<'_> {
