@@ -20,13 +20,14 @@ Each has a file in [bugs/](../bugs) and a test in tests/defects/test_connectors.
 |---|---|
 | Two `sync --every` each of a Delta table, a Debezium feed and a folder, killed at random, under 31 kills and pauses of nodes on etcd | All 677 exports were a version of their source, and none went back. Only KB07 showed. |
 | 60 random histories of a Delta table, and 127 of a folder, with undos, restores and truncations | Every difference or refusal came straight after an undo, as in KB02 and KB23. |
+| 73 random histories of an Iceberg table, with rollbacks, and columns swapped, dropped and added again | `sync` equalled the source each time. |
 | 220 random Debezium feeds, with replays, interleaved partitions and cuts into files, and no defaults | Each equalled its source. |
 | A reply cut at 23 places, for each of ten requests of the terminal and Python | No load counted twice, no answer or export was short, and no change was said to have failed. |
-| One load id sent to two coordinators at once, 100 times | No repeat failed for its own keys. |
+| One load id sent to two coordinators at once, 100 times | None failed on its own keys. Of two `--replace-where` commands, one is told that the other got there first. |
 | dbt: snapshots of three kinds, microbatch, contracts, unit tests, changes of columns, stored failures, full refreshes | They built, with the expected rows. |
-| A client certificate renewed by a link, half written, cut short and removed, under psycopg, Flight SQL, Python and the terminal | The last sound pair served, and a wrong name was refused by all. |
+| The certificate for clients renewed by a link, half written, cut short and removed, under psycopg, Flight SQL, Python and the terminal | The last sound pair served, and a wrong name was refused by all. |
 | Sign-in: expiry, with an open cursor too; a refused renewal; `NOLOGIN` in other capitals | Each ended the session. |
-| About 50 scripts of settings, cursors and temporary tables, 70 statements with namesakes in two schemas, and SQLAlchemy's, Ibis's and ADBC's reflection, beside PostgreSQL | Only KB17 changed a table otherwise. |
+| About 50 scripts of settings, cursors and temporary tables, 70 statements with namesakes in two schemas, and SQLAlchemy's, Ibis's and ADBC's reflection, beside PostgreSQL | Only KB17 gave wrong rows for SQL that PostgreSQL accepts. `FETCH 0` is below. |
 | JDBC in Oslo's zone: batches, rewritten batches, binary values, `COPY` | Its values were PostgreSQL's. Batches of `UPDATE` are refused, as documented. |
 | Exports of 4 million rows after deletions, updates and changes of columns; changes under `until` | They equalled the exact answers. |
 | asyncpg's pool, which was a lead | It works. |
@@ -45,10 +46,10 @@ Seen, with no test:
 - An export can have two columns of one name, which `load` refuses.
 - After a failed unnamed Parse, the earlier statement can still be run. A Bind may have too many values. `FETCH 0` gives no row.
 - JDBC's `preferQueryMode=simple` had a batch with dates and times refused.
+- Ctrl-C during a Python load is a plain `KeyboardInterrupt`, with no `committed` and no id.
 - `--format csv` prints an estimate's notice twice.
 
 Not tried:
 
 - AWS profiles with `role_arn` or `services`. By the code, those would reach for the machine's role or the real store, which is not the tester's own.
-- Ctrl-C during a Python load. By the code it is a plain `KeyboardInterrupt`, with no `committed` and no id.
-- Network cuts, node-postgres, Superset, Iceberg, and buckets.
+- Network cuts, node-postgres, Superset, and buckets.
