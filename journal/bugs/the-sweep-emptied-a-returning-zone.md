@@ -2,7 +2,7 @@
 
 **Found by.** A model tester of the operator's tools.
 
-**How it showed.** One of two zones was away for long enough that all copies were made again in the other. It returned with its files, and the sweep removed those that repair had yet to check and list. The other zone was then lost, and those rows with it. By default this takes a repair of over a minute, as on any large cluster.
+**How it showed.** One of two zones was away for long enough that all copies were made again in the other. It returned with its files, and the sweep removed those that repair had yet to check and list. The other zone was then lost, and those rows with it. With the default history it takes a repair of over a minute: on slow disks, 800 of 2,048 files went.
 
 **Promise.** With two zones, the loss of either loses no row.
 
