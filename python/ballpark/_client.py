@@ -47,6 +47,8 @@ ONLY_READS = re.compile(
     r"(select|with|from|values|show|describe|desc|explain)\b",
     re.IGNORECASE,
 )
+#: A change that fails with another code has changed nothing.
+MAY_HAVE_CHANGED = ("outcome_unknown", "catalog_full", "unreachable")
 
 
 @dataclass(frozen=True)
@@ -97,7 +99,7 @@ class Client:
         max_step: float | None = None,
         focus: tuple[str, Iterable[object]] | None = None,
     ) -> Query:
-        """A query, which runs when it is iterated or asked for an answer.
+        """A query, which runs when it is iterated or asked for an answer. A change runs only the first time.
 
         `parameters` are the values of `$1`, `$2` and so on. A list stands for its items, as in `IN $1`.
 
@@ -201,6 +203,9 @@ class Query:
         self._coordinators = client._coordinators
         self._embedded = client._embedded
         self._request = request
+        #: Of a change: whether it may have taken effect, and its last update once that is known.
+        self._is_sent = False
+        self._outcome: Update | None = None
 
     def __iter__(self) -> Generator[Update, None, None]:
         """Every update, up to the exact one. Leaving the loop cancels the query."""
@@ -242,6 +247,8 @@ class Query:
             raise
 
     def __repr__(self) -> str:
+        if self._is_sent:
+            return f"<Query, a change that has been sent: {self._request['sql']!r}>"
         return f"<Query, not run until it is iterated or asked for an answer: {self._request['sql']!r}>"
 
     def _ipython_display_(self) -> None:
@@ -254,6 +261,31 @@ class Query:
         return last
 
     def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
+        return self._send(request) if ONLY_READS.match(request["sql"]) else self._send_once(request)
+
+    def _send_once(self, request: dict[str, Any]) -> Generator[Update, None, None]:
+        """A change is sent again only if it is known to have changed nothing."""
+        if self._outcome:
+            yield self._outcome
+            return
+        if self._is_sent:
+            advice = "it may have taken effect, so look before you make a new query of it"
+            raise Error("outcome_unknown", f"this change has been sent already, and {advice}")
+        self._is_sent = True
+        try:
+            with closing(self._send(request)) as updates:
+                for update in updates:
+                    self._is_sent = update.state not in ("cancelled", "stopped")
+                    self._outcome = update if update.state == "exact" else None
+                    yield update
+        except Interrupted as interrupt:
+            self._is_sent = interrupt.committed is not False
+            raise
+        except Error as error:
+            self._is_sent = error.code in MAY_HAVE_CHANGED
+            raise
+
+    def _send(self, request: dict[str, Any]) -> Generator[Update, None, None]:
         if self._embedded:
             request = {**request, "sql": self._embedded.load_files_of(request["sql"])}
         repeatable = ONLY_READS.match(request["sql"])

@@ -236,7 +236,6 @@ def test_JC12_somebody_who_is_shut_out_is_shown_no_projections(up):
     assert attempt(cluster, "SHOW PROJECTIONS", ada) is None
 
 
-@pytest.mark.xfail(reason="JC13")
 def test_JC13_a_search_path_with_the_users_schema_is_honoured_or_refused(up):
     cluster = up(ONE)
     ada = user(cluster, "ada", "admin")
@@ -442,7 +441,6 @@ def test_JC21_a_copy_that_may_have_committed_fails_only_with_40003(nft, up):
         assert not hidden, write.__name__
 
 
-@pytest.mark.xfail(reason="JC22")
 def test_JC22_a_drop_of_a_temporary_table_spares_the_shared_one(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE quotes AS SELECT 1 AS id")
@@ -452,7 +450,6 @@ def test_JC22_a_drop_of_a_temporary_table_spares_the_shared_one(up):
         assert attempt(cluster, "SELECT id FROM quotes") == [[1]], sql
 
 
-@pytest.mark.xfail(reason="JC23")
 @pytest.mark.parametrize("clause", ["FROM scratch", "LIKE '%draft'"])
 def test_JC23_show_tables_heeds_its_schema_and_its_pattern_or_refuses_them(up, clause):
     cluster = up(ONE)

@@ -307,7 +307,6 @@ def test_JP06_a_time_from_the_history_names_its_version_in_any_time_zone(up):
 # MERGE
 
 
-@pytest.mark.xfail(reason="JP07")
 def test_JP07_a_merge_cannot_take_a_value_from_the_side_that_has_no_row(up):
     cluster = up(SMALL)
     cluster.both("CREATE TABLE quotes AS SELECT * FROM (VALUES (1, 10), (2, 20), (3, 30)) t(id, cost)")

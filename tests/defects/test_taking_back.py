@@ -446,7 +446,6 @@ def test_JW21_a_restore_can_be_taken_back_after_disks_were_lost_and_repaired(up)
     assert count(cluster) == 1000000
 
 
-@pytest.mark.xfail(reason="JW22")
 def test_JW22_a_clause_for_rows_with_no_source_does_not_read_the_source(up):
     cluster = keyed(up)
     outcome(

@@ -49,13 +49,13 @@ pub fn require_writable(rows: &RecordBatch) -> Result<()> {
     Ok(())
 }
 
-/// NULL is an empty field, so an empty string is quoted.
+/// NULL is an empty field, so an empty string is quoted. So is `\.`, which ends the data of a COPY.
 pub fn csv_line<'a>(values: impl Iterator<Item = Option<&'a [u8]>>) -> Bytes {
     let mut line = BytesMut::new();
     for (at, value) in values.enumerate() {
         line.put_slice(if at == 0 { b"" } else { b"," });
         match value {
-            Some(text) if text.is_empty() || text.iter().any(|byte| b",\"\r\n".contains(byte)) => {
+            Some(text) if matches!(text, b"" | br"\.") || text.iter().any(|byte| b",\"\r\n".contains(byte)) => {
                 line.put_slice(
                     format!("\"{}\"", String::from_utf8_lossy(text).replace('"', "\"\"")).as_bytes(),
                 );

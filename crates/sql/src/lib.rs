@@ -60,6 +60,7 @@ mod substitute;
 mod sweep;
 mod times;
 mod totals;
+mod unheeded;
 mod unions;
 mod unknowns;
 mod unsupported;
@@ -80,7 +81,7 @@ pub use instants::{IN_UTC, TimeKind};
 pub use limits::{STACK_BYTES, afford_tokens};
 pub use literals::NO_ITEMS;
 pub use names::{
-    absolute, column_type_name, name_in_sql, normalize, parts_in_sql, parts_of, quoted, table_name, type_name,
+    DATABASE, absolute, column_type_name, name_in_sql, normalize, parts_in_sql, parts_of, quoted, table_name, type_name,
 };
 pub use obstacle::{NESTED, Obstacle, Planned, SUBQUERY, obstacle, reason_against};
 pub use once::Once;

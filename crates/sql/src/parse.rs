@@ -16,7 +16,7 @@ use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
 use super::{
     asof, clauses, distinct_on, errors, grouping, lookalikes, marks, pivot, recursion, scopes, shorthand,
-    times, unions, unsupported, using, versions,
+    times, unheeded, unions, unsupported, using, versions,
 };
 use crate::dialect::{CELL, within_limit};
 use crate::literals;
@@ -307,6 +307,9 @@ impl VisitorMut for Prepare {
         }
         if !self.is_stored {
             flow(unsupported::in_bare_decimal(expr))?;
+            if let Expr::Function(call) = expr {
+                flow(unheeded::in_call(call))?;
+            }
         }
         clauses::lift_null_treatment(expr);
         flow(times::spell_out(expr))?;
@@ -378,6 +381,9 @@ impl VisitorMut for Prepare {
         self.nested_queries += 1;
         self.heights.push(0);
         within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
+        if !self.is_stored {
+            flow(unheeded::in_query(query))?;
+        }
         literals::in_query(query);
         clauses::of_query(query);
         if self.nested_queries > 1 {
@@ -397,6 +403,9 @@ impl VisitorMut for Prepare {
                     self.selects += 1;
                     within(self.selects, MOST_SELECTS, "SELECTs")?;
                     if let SetExpr::Select(select) = other {
+                        if !self.is_stored {
+                            flow(unheeded::in_select(select))?;
+                        }
                         name_columns(select);
                         distinct_on::name_positions(select);
                         flow(asof::mark_in_select(select))?;
@@ -414,6 +423,9 @@ impl VisitorMut for Prepare {
     fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Error> {
         if let ast::TableFactor::NestedJoin { table_with_joins, .. } = table {
             flow(asof::mark_in_joins(table_with_joins))?;
+        }
+        if !self.is_stored {
+            flow(unheeded::in_table(table))?;
         }
         flow(unsupported::in_table(table))?;
         pivot::name_columns(table);

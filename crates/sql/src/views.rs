@@ -225,6 +225,11 @@ pub fn may_name(view: &View, name: &str) -> bool {
     view.names(find_names).is_some_and(|names| names.contains(name))
 }
 
+/// Unlike [`may_name`], it is not misled by a WITH table of that name.
+pub fn reads(view: &View, name: &str) -> bool {
+    may_name(view, name) && reads_a_table(&view.sql, name)
+}
+
 fn find_names(sql: &str) -> Option<BTreeSet<String>> {
     Some(relations_in(&*parse::query_as_written(sql).ok()?))
 }

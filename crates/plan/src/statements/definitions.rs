@@ -22,6 +22,7 @@ use ballpark_sql::{
 use ballpark_storage::{LogicalType, local_unless_instant, stored_field};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateTableOptions, ObjectName, SqlOption};
+use itertools::Itertools;
 
 use super::primary_key;
 use crate::{Statement, Write};
@@ -114,10 +115,12 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
             return Err(Error::user(Code::BadSql, format!("the column {name} is declared twice")));
         }
         let mut field = declared(column, data_type);
-        for option in &column.options {
-            if let ast::ColumnOption::Default(value) = &option.option {
-                field = super::write::default_of(value, &field, snapshot)?.given_to(field);
-            }
+        let defaults = column.options.iter().filter_map(|it| {
+            if let ast::ColumnOption::Default(value) = &it.option { Some(value) } else { None }
+        });
+        let twice = |_| Error::user(Code::BadSql, format!("the column {name} has two defaults"));
+        if let Some(value) = defaults.at_most_one().map_err(twice)? {
+            field = super::write::default_of(value, &field, snapshot)?.given_to(field);
         }
         fields.push(field);
     }
@@ -147,6 +150,17 @@ fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
 
 /// The shard key and the time column.
 pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, Option<usize>)> {
+    if !is_understood(create) {
+        let form = "CREATE [OR REPLACE] [TEMPORARY] TABLE [IF NOT EXISTS] name, its columns or AS SELECT, and WITH (options)";
+        return Err(Error::user(
+            Code::Unsupported,
+            format!("this statement has more than is supported, which is {form}"),
+        ));
+    }
+    options(create, schema, ["shard_key", "time_column"]).map(Into::into)
+}
+
+pub fn is_understood(create: &CreateTable) -> bool {
     let understood = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
         .or_replace(create.or_replace && !create.if_not_exists)
@@ -155,14 +169,7 @@ pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, O
         .constraints(create.constraints.clone())
         .table_options(create.table_options.clone())
         .query(create.query.clone());
-    if understood.build().to_string() != create.to_string() {
-        let form = "CREATE [OR REPLACE] [TEMPORARY] TABLE [IF NOT EXISTS] name, its columns or AS SELECT, and WITH (options)";
-        return Err(Error::user(
-            Code::Unsupported,
-            format!("this statement has more than is supported, which is {form}"),
-        ));
-    }
-    options(create, schema, ["shard_key", "time_column"]).map(Into::into)
+    understood.build().to_string() == create.to_string()
 }
 
 /// The column that each of these options names.
@@ -182,7 +189,9 @@ pub fn options(create: &CreateTable, schema: &Schema, names: [&str; 2]) -> Resul
     for option in options {
         let SqlOption::KeyValue { key, value } = option else { return Err(refusal()) };
         let at = names.iter().position(|name| *name == normalize(key)).ok_or_else(refusal)?;
-        columns[at] = Some(column_named(value, schema)?);
+        if columns[at].replace(column_named(value, schema)?).is_some() {
+            return Err(Error::user(Code::BadSql, format!("the option {key} is given twice")));
+        }
     }
     Ok(columns)
 }

@@ -2,8 +2,12 @@
 //!
 //! Statements are let in by name, never kept out by name, and DataFusion is given no table functions, file
 //! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
+//!
+//! A clause is obeyed or refused. So a statement is taken apart with no `..`, or else must read the same when it is spelled
+//! again from the parts that are understood.
 
 mod definitions;
+mod drop;
 mod primary_key;
 mod projection;
 mod schemas;
@@ -15,7 +19,7 @@ use std::time::SystemTime;
 use ballpark_catalog::{Definition, Snapshot, Table};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::{Typed, absolute, barrier, parse, qualified, resolve};
-use datafusion::sql::sqlparser::ast::{self, ObjectType};
+use datafusion::sql::sqlparser::ast::{self, DescribeAlias, ShowStatementOptions};
 
 use crate::{Avoided, ExactPlan, Statement, nested, paths};
 pub use projection::{spelled, wishes};
@@ -102,9 +106,16 @@ fn plan_statement(
                 .map(Statement::Exact)
         }
         ast::Statement::Query(query) => plan_query(&Typed::new(query, sql, snapshot)?.at(now), avoided),
-        ast::Statement::Explain { analyze, statement, .. }
-            if matches!(*statement, ast::Statement::Query(_)) =>
-        {
+        ast::Statement::Explain {
+            describe_alias: DescribeAlias::Explain,
+            analyze,
+            verbose: false,
+            query_plan: false,
+            estimate: false,
+            statement,
+            format: None,
+            options: None,
+        } if matches!(*statement, ast::Statement::Query(_)) => {
             let planned = plan_statement(*statement, sql, snapshot, avoided, now)?;
             match planned {
                 _ if analyze => Ok(Statement::ExplainAnalyze(Box::new(planned))),
@@ -116,22 +127,31 @@ fn plan_statement(
         }
         ref changing if write::is_one(changing) => Ok(Statement::Write(write::plan(sql, snapshot)?.into())),
         ast::Statement::CreateTable(create) => definitions::create_table(&create, snapshot),
-        ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
-            match definitions::target(&names[0], snapshot) {
-                Err(error) if if_exists && error.code == Code::UnknownSchema => Ok(Statement::Write(
-                    crate::Write::Nothing { outcome: format!("there is no {}", names[0]) }.into(),
-                )),
-                name => Ok(Statement::DropTable { name: name?, if_exists }),
-            }
+        ref dropping @ ast::Statement::Drop { .. } => drop::plan(dropping, snapshot),
+        ref create @ ast::Statement::CreateSchema { .. } => {
+            Ok(Statement::Write(schemas::create(create, snapshot)?.into()))
         }
-        ast::Statement::CreateSchema { .. }
-        | ast::Statement::Drop { object_type: ObjectType::Schema, .. } => {
-            Ok(Statement::Write(schemas::plan(&statement, snapshot)?.into()))
+        ast::Statement::ShowSchemas { terse: false, history: false, show_options } => {
+            require_no_options(show_options)?;
+            definitions::lines("name", snapshot.listed_schemas())
         }
-        ast::Statement::ShowSchemas { .. } => definitions::lines("name", snapshot.listed_schemas()),
-        ast::Statement::ShowTables { .. } => definitions::show_tables(snapshot),
-        ast::Statement::ShowViews { .. } => definitions::show_views(snapshot),
-        ast::Statement::ExplainTable { table_name: name, .. } => {
+        ast::Statement::ShowTables {
+            terse: false,
+            history: false,
+            extended: false,
+            full: false,
+            external: false,
+            show_options,
+        } => require_no_options(show_options).and_then(|()| definitions::show_tables(snapshot)),
+        ast::Statement::ShowViews { terse: false, materialized: false, show_options } => {
+            require_no_options(show_options).and_then(|()| definitions::show_views(snapshot))
+        }
+        ast::Statement::ExplainTable {
+            describe_alias: _,
+            hive_format: None,
+            has_table_keyword: _,
+            table_name: name,
+        } => {
             let name = resolve(&name, snapshot)?;
             snapshot.require_read(&name)?;
             if !snapshot.views.contains_key(&name) {
@@ -145,8 +165,24 @@ fn plan_statement(
         }
         _ => Err(Error::user(
             Code::Unsupported,
-            "Ballpark runs SELECT, EXPLAIN SELECT, INSERT, UPDATE, DELETE, MERGE, TRUNCATE, CREATE, ALTER, DROP, RESTORE and UNDROP (one at a time), SHOW \
+            "Ballpark runs SELECT, EXPLAIN [ANALYZE] SELECT, INSERT, UPDATE, DELETE, MERGE, TRUNCATE, CREATE, ALTER, DROP, RESTORE and UNDROP (one at a time), SHOW \
              TABLES, SHOW VIEWS, SHOW SCHEMAS, SHOW PROJECTIONS and DESCRIBE, and nothing else; for files, use `ballpark load` or `ballpark export`",
+        )),
+    }
+}
+
+fn require_no_options(options: ShowStatementOptions) -> Result<()> {
+    match options {
+        ShowStatementOptions {
+            show_in: None,
+            starts_with: None,
+            limit: None,
+            limit_from: None,
+            filter_position: None,
+        } => Ok(()),
+        _ => Err(Error::user(
+            Code::Unsupported,
+            "SHOW lists all that there are, and takes no FROM, LIKE or other clause; a name in its list has its schema",
         )),
     }
 }

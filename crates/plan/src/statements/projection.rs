@@ -8,10 +8,11 @@
 use ballpark_catalog::{Change, ProjectionChange, ProjectionDefinition, Snapshot, is_earlier_version};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::{Obstacle, Typed, parse, qualified, quoted, table_name};
-use datafusion::sql::sqlparser::ast::{self, CreateTable, ObjectType};
+use datafusion::sql::sqlparser::ast::{self, CreateTable};
 use itertools::Itertools;
 
-use super::definitions::options;
+use super::definitions::{is_understood, options};
+use super::drop::Dropping;
 use crate::Avoided;
 use crate::Write;
 use crate::online::{self};
@@ -33,7 +34,7 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Option<Result<Write>> {
 fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     let exists = |name: &String| snapshot.projections.contains_key(name);
     let (change, outcome) = match qualified(parse::parse(sql)?, snapshot)? {
-        ast::Statement::CreateTable(create) => match table_name(&create.name)? {
+        ast::Statement::CreateTable(create) if is_understood(&create) => match table_name(&create.name)? {
             name if create.if_not_exists && exists(&name) => {
                 return Ok(Write::SameLayout { outcome: format!("{name} exists") });
             }
@@ -43,8 +44,9 @@ fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
                 (ProjectionChange::Create { name, definition, reason: None }, outcome)
             }
         },
-        ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
-            match table_name(&names[0])? {
+        // Nothing depends on a projection, and what is read here begins with DROP TABLE.
+        ref other if let Some(Dropping { kind: _, name, if_exists, is_temporary: _, behavior: _ }) = Dropping::of(other) => {
+            match table_name(name)? {
                 name if if_exists && !exists(&name) => {
                     return Ok(Write::SameLayout { outcome: format!("there is no {name}") });
                 }

@@ -367,6 +367,10 @@ impl Conversation {
     }
 
     fn parse(&mut self, Parse { name, query, mut type_oids, .. }: Parse) -> Result<Out> {
+        // If this one is refused, no Bind must find the last in its place.
+        if name.as_deref().is_none_or(str::is_empty) {
+            self.statements.remove("");
+        }
         wire::require_utf8(&query)?;
         afford_tokens(&query)?;
         let sql = match text::statements(&query)[..] {
@@ -408,6 +412,10 @@ impl Conversation {
         let formats = (0..).map(|at| values::is_binary(&bind.parameter_format_codes, at));
         let given = Vec::from_iter(bind.parameters.iter().map(Option::as_deref).zip(formats));
         let mut types = prepared.parameter_types.clone();
+        if given.len() > types.len() {
+            let message = format!("the statement has {} parameters, and is given {}", types.len(), given.len());
+            return Err(Error::user(Code::BadRequest, message));
+        }
         let has_offset = |&at: &usize| {
             types[at] == 0 && matches!(given.get(at), Some((Some(text), false)) if asked::has_offset(text))
         };

@@ -202,7 +202,7 @@ impl Session {
             .get_or_init(|| coordinator.temporary_schemas.open(&caller.name, &coordinator.name));
         Ok(Caller {
             search_path: Arc::new(SearchPath {
-                schemas: self.settings.search_path(),
+                schemas: self.settings.search_path(&caller.name),
                 private: None,
                 temporary: Some(temporary.name.clone()),
                 temporary_tables: self.temporary_tables,
@@ -323,6 +323,10 @@ impl Session {
             }
             Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
             Command::Unlisten => Reply::tag("UNLISTEN"),
+            // No rollback could bring the temporary tables back, and their names would then mean shared ones.
+            Command::Discard if self.in_transaction() || self.has_changes() => {
+                return Err(Error::user(Code::ActiveTransaction, "DISCARD ALL cannot run in a transaction"));
+            }
             Command::Discard => {
                 (self.temporary, self.temporary_tables) = (OnceLock::new(), 0);
                 self.settings_to_change().reset_all();

@@ -214,10 +214,11 @@ impl Settings {
         self.get(AUTOCOMMIT) == Some("on")
     }
 
-    /// `None` unless it has been set.
-    pub fn search_path(&self) -> Option<Vec<String>> {
+    /// `None` unless it has been set. As in PostgreSQL, `$user` is the schema that has the user's name.
+    pub fn search_path(&self, user: &str) -> Option<Vec<String>> {
         let name = |text: &str| ballpark_sql::name_in_sql(text).unwrap_or_else(|| text.trim().into());
-        Some(self.get(SEARCH_PATH)?.split(',').map(name).collect())
+        let names = self.get(SEARCH_PATH)?.split(',').map(name);
+        Some(names.map(|name| if name == "$user" { user.into() } else { name }).collect())
     }
 
     pub fn statement_timeout(&self) -> Result<Option<Duration>> {

@@ -25,6 +25,7 @@ use super::rows::{cast_for, writable};
 use super::{require_same, unsupported};
 use crate::Write;
 use crate::statements::definitions::{renamed_target, target};
+use crate::statements::drop::require_no_view_of;
 
 const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type [DEFAULT constant], DROP COLUMN name, RENAME COLUMN old TO new, \
                     RENAME TO name, ALTER COLUMN name TYPE TIMESTAMP or TIMESTAMPTZ, SET (retention = '18 months' or NULL), \
@@ -62,12 +63,13 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
     for operation in &alter.operations {
         columns_named(operation).into_iter().try_for_each(|name| require_same_column(name, &table.schema))?;
         match operation {
-            AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
+            AlterTableOperation::AddColumn { column_keyword: _, if_not_exists, column_def, column_position: None } => {
                 if !(*if_not_exists && find(&columns, &column_def.name).is_ok()) {
                     columns.push((added(column_def, snapshot)?, None));
                 }
             }
-            AlterTableOperation::DropColumn { column_names, if_exists, .. } => {
+            AlterTableOperation::DropColumn { has_column_keyword: _, column_names, if_exists, drop_behavior } => {
+                require_no_view_of(&table.name, *drop_behavior, snapshot)?;
                 for name in column_names {
                     match find(&columns, name) {
                         Err(_) if *if_exists => {}
@@ -81,7 +83,7 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
             }
             AlterTableOperation::AlterColumn {
                 column_name,
-                op: AlterColumnOperation::SetDataType { data_type, using: None, .. },
+                op: AlterColumnOperation::SetDataType { data_type, using: None, had_set: _ },
             } => {
                 let at = find(&columns, column_name)?;
                 let (field, source) = &mut columns[at];

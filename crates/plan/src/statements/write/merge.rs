@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::rows::{assigned, cast_for, column_of, default_in, omitted, require_distinct, writable};
-use super::{exactly, require_no_new_readers, require_same, unsupported};
+use super::{exactly, require_no_new_readers, require_same, typed, unsupported};
 use crate::{MergeKind, MergePlan, Write};
 
 const SEGMENT: &str = MergePlan::PLACE_COLUMNS[0];
@@ -37,6 +37,8 @@ struct Target<'a> {
 /// What is done to the joined rows for which a condition holds.
 struct Clause {
     condition: String,
+    /// The part of that which a WHEN has after its AND.
+    predicate: Option<String>,
     privilege: Privilege,
     /// The columns that it names, each with its value.
     values: Vec<(usize, String)>,
@@ -57,7 +59,7 @@ pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Option<Write>> {
         FORM,
     )?;
     let target = Target::alone_in(from, snapshot)?;
-    let clause = Clause { condition: spelled(condition), privilege: Privilege::Delete, values: Vec::new() };
+    let clause = Clause { condition: spelled(condition), predicate: None, privilege: Privilege::Delete, values: Vec::new() };
     target.plan(MergeKind::Delete, &target.beside(others), &[clause]).map(Some)
 }
 
@@ -75,7 +77,7 @@ pub fn update(update: &Update, snapshot: &Snapshot) -> Result<Option<Write>> {
     if others.is_empty() && !moves_rows && !has_subquery(update) {
         return Ok(None);
     }
-    let clause = Clause { condition: spelled(selection), privilege: Privilege::Update, values };
+    let clause = Clause { condition: spelled(selection), predicate: None, privilege: Privilege::Update, values };
     target.plan(MergeKind::Update, &target.beside(others), &[clause]).map(Some)
 }
 
@@ -100,11 +102,22 @@ pub fn merge(merge: &Merge, snapshot: &Snapshot) -> Result<Write> {
     };
     let in_target = if inserts { format!("{} IS NOT NULL", target.column(ROW)) } else { "TRUE".into() };
     let join = [["INNER", "RIGHT"], ["LEFT", "FULL"]][usize::from(inserts)][usize::from(visits_all)];
-    let clauses: Vec<_> = clauses
+    let planned: Vec<_> = clauses
         .iter()
         .map(|clause| target.clause(clause, &source_alias, [&in_target, &in_source]))
         .try_collect()?;
-    target.plan(MergeKind::Merge, &format!("{source} {join} JOIN {} ON {on}", target.beside(&[])), &clauses)
+    let own = target.beside(&[]);
+    let write = target.plan(MergeKind::Merge, &format!("{source} {join} JOIN {own} ON {on}"), &planned)?;
+    for (clause, planned) in clauses.iter().zip(&planned) {
+        match clause.clause_kind {
+            MergeClauseKind::Matched => {}
+            MergeClauseKind::NotMatchedBySource => target.require_only(&own, "the table", planned)?,
+            MergeClauseKind::NotMatched | MergeClauseKind::NotMatchedByTarget => {
+                target.require_only(&source, "the source", planned)?
+            }
+        }
+    }
+    Ok(write)
 }
 
 const MERGE_FORM: &str = "MERGE INTO table USING source ON condition, and then WHEN [NOT] MATCHED [BY SOURCE] [AND condition] \
@@ -165,18 +178,19 @@ impl<'a> Target<'a> {
         let spell =
             |value: &Expr| only.map_or(value.to_string(), |side| qualified(value, &self.table.schema, side));
         let (privilege, values) = match &clause.action {
-            MergeAction::Delete { .. } => (Privilege::Delete, Vec::new()),
+            MergeAction::Delete { delete_token: _ } => (Privilege::Delete, Vec::new()),
             MergeAction::Update(MergeUpdateExpr {
                 assignments,
                 update_predicate: None,
                 delete_predicate: None,
-                ..
+                update_token: _,
             }) => (Privilege::Update, assigned(self.table, assignments, spell)?),
             MergeAction::Insert(MergeInsertExpr {
                 columns,
                 kind: MergeInsertKind::Values(values),
                 insert_predicate: None,
-                ..
+                insert_token: _,
+                kind_token: _,
             }) if let [values] = &values.rows[..] => {
                 let mut given: Vec<_> =
                     columns.iter().map(|name| column_of(self.table, name)).try_collect()?;
@@ -203,11 +217,28 @@ impl<'a> Target<'a> {
             let message = "the condition of a WHEN calls a function that gives a new value each time; call it in the source";
             return Err(Error::user(Code::Unsupported, message));
         }
-        let condition = clause
-            .predicate
-            .as_ref()
-            .map_or(applies.clone(), |more| format!("{applies} AND ({})", spell(more)));
-        Ok(Clause { condition, privilege, values })
+        let predicate = clause.predicate.as_ref().map(spell);
+        let condition = predicate.as_ref().map_or(applies.clone(), |more| format!("{applies} AND ({more})"));
+        Ok(Clause { condition, predicate, privilege, values })
+    }
+
+    /// A clause for rows of one side must make sense `from` that side alone. The join has only NULLs for the other.
+    fn require_only(&self, from: &str, side: &str, clause: &Clause) -> Result<()> {
+        let values = clause.values.iter().map(|(at, value)| cast_for(value, self.table.schema.field(*at)));
+        let items = values.enumerate().map(|(at, value)| format!(", {value} AS \"({at})\"")).join("");
+        let sql = format!("SELECT TRUE{items} FROM {from}{}", listed("WHERE", &clause.predicate));
+        match typed(parse::parse(&sql)?, &self.with_located()) {
+            Err(error) if error.code == Code::UnknownColumn => {
+                Err(error.during(format_args!("in a clause for rows with no match, which sees only {side}")))
+            }
+            outcome => outcome.map(drop),
+        }
+    }
+
+    fn with_located(&self) -> Snapshot {
+        let mut snapshot = self.snapshot.without_projections();
+        snapshot.tables.insert(self.located_name(), Arc::new(self.located()));
+        snapshot
     }
 
     /// The first clause whose condition holds of a joined row is the one that applies to it.
@@ -243,8 +274,7 @@ impl<'a> Target<'a> {
         }
         let items = items.iter().enumerate().map(|(at, item)| format!("{item} AS \"({at})\"")).join(", ");
         let any = clauses.iter().map(|clause| format!("({})", clause.condition)).join(" OR ");
-        let mut snapshot = self.snapshot.without_projections();
-        snapshot.tables.insert(self.located_name(), Arc::new(self.located()));
+        let snapshot = self.with_located();
         let sql = format!("SELECT {items} FROM {from} WHERE {any}");
         let changes = exactly(parse::parse(&sql)?, &snapshot)?;
         if clauses.iter().any(stores) {

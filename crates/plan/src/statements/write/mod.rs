@@ -18,7 +18,7 @@ use ballpark_catalog::{AccessChange, Change, Definition, Origin, Snapshot, View,
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::{Typed, parse, qualified, views};
 use ballpark_storage::{LogicalType, stored_like, stored_schema};
-use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
+use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView};
 use itertools::Itertools;
 
 pub(super) use self::alter::default_of;
@@ -26,7 +26,7 @@ pub use self::alter::with_units;
 pub use self::copy::TextColumns;
 pub use self::formulas::{column_of_type, condition};
 pub(super) use self::rows::writable;
-use super::definitions::{self, new_target, target};
+use super::definitions::{self, new_target};
 use super::primary_key;
 use crate::{CorrectionPlan, ExactPlan, Write, paths};
 
@@ -34,7 +34,6 @@ pub fn is_one(statement: &ast::Statement) -> bool {
     use ast::Statement::*;
     match statement {
         CreateTable(create) => create.query.is_some(),
-        Drop { object_type, .. } => *object_type == ObjectType::View,
         other => {
             matches!(
                 other,
@@ -82,26 +81,23 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
         ast::Statement::AlterTable(alter) => alter::plan(alter, snapshot)?,
         ast::Statement::CreateTable(create) => create_table_as(create, snapshot)?,
         ast::Statement::CreateView(create) => create_view(create, sql, snapshot)?,
-        ast::Statement::Drop { object_type: ObjectType::View, if_exists, names, .. } if names.len() == 1 => {
-            match target(&names[0], snapshot)? {
-                name if *if_exists && !snapshot.views.contains_key(&name) => {
-                    Write::Nothing { outcome: format!("there is no {name}") }
-                }
-                name => {
-                    views::require_changeable(&name, snapshot)?;
-                    Write::Define { outcome: format!("dropped {name}"), change: Change::DropView { name } }
-                }
-            }
-        }
-        _ => return Err(unsupported("DROP VIEW [IF EXISTS] name")),
+        _ => return Err(Error::bug("a statement was taken for a change")),
     })
 }
 
-/// A DELETE with no condition reads no row either. There are no sequences or foreign keys for the options to speak of.
+/// A DELETE with no condition reads no row either. There are no sequences, foreign keys or heirs of tables for the options to speak of.
 fn as_delete(truncate: &ast::Truncate) -> Result<String> {
-    match &truncate.table_names[..] {
-        [table] if truncate.partitions.is_none() && truncate.on_cluster.is_none() && !truncate.if_exists => {
-            Ok(format!("DELETE FROM {}", table.name))
+    match truncate {
+        ast::Truncate {
+            table_names,
+            partitions: None,
+            table: _,
+            if_exists: false,
+            identity: _,
+            cascade: _,
+            on_cluster: None,
+        } if let [ast::TruncateTableTarget { name, only: _, has_asterisk: _ }] = &table_names[..] => {
+            Ok(format!("DELETE FROM {name}"))
         }
         _ => Err(unsupported("TRUNCATE [TABLE] name, of one table at a time")),
     }
