@@ -32,7 +32,6 @@ def load_lanes(cluster, events, quotes, lanes, empty_one_in):
 EXTREMES = "SELECT lane, MIN(days), MAX(days), SUM(n) FROM events JOIN quotes USING (lane) GROUP BY 1"
 
 
-@pytest.mark.xfail(reason="JR01")
 def test_JR01_an_exact_min_of_only_nulls_is_null_after_a_shuffled_join(up):
     cluster = up("--workers 3")
     load_lanes(cluster, 400_000, 300_000, 5000, 250)
@@ -41,7 +40,6 @@ def test_JR01_an_exact_min_of_only_nulls_is_null_after_a_shuffled_join(up):
         cluster.check(EXTREMES, without=SHUFFLED, max_step=0.05, seed=seed)
 
 
-@pytest.mark.xfail(reason="JR01")
 def test_JR01_no_estimate_invents_a_min_in_a_plain_many_to_many_join(up):
     cluster = up("--workers 3")
     load_lanes(cluster, 9_000_000, 8_500_000, 20_000, 4000)
@@ -86,7 +84,6 @@ def test_JR03_a_focus_on_groups_that_are_read_whole_does_not_stop_at_the_first_f
         )
 
 
-@pytest.mark.xfail(reason="JR04")
 def test_JR04_a_min_over_groups_that_have_not_been_met_has_no_value(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load(
@@ -103,7 +100,6 @@ def test_JR04_a_min_over_groups_that_have_not_been_met_has_no_value(up):
             assert all(value is None or 0 <= float(value) <= 2e6 for value in shown), update["rows"]
 
 
-@pytest.mark.xfail(reason="JR05")
 def test_JR05_a_quotient_that_may_be_zero_by_zero_has_no_interval_inside_a_bounded_function(up):
     cluster = up("--workers 2 --layout fixed")
     unless_idle = "CASE WHEN i % 1000000 = 77 THEN 0 ELSE {} END".format

@@ -600,7 +600,8 @@ impl Site<'_> {
             Aggregate::Variance { count, sum, squares, scale, of_sample, root, .. } => {
                 let (n, scale) = (self.total(count), scale.unwrap_or(0));
                 let freedom = n.clone().apply(Operator::Minus, self.constant(f64::from(u8::from(of_sample))));
-                if freedom.value <= 0.0 {
+                // One row stands for many, but may be the only one.
+                if freedom.value <= 0.0 || of_sample && self.evidence.counted[count].value(self.group) < 2.0 {
                     return None;
                 }
                 let (sum, squares) = (unscaled(sum, scale), unscaled(squares, 2 * scale));

@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, new_null_array};
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Measure, WorkerPlan};
+use ballpark_sql::dialect::add_to_some_groups;
 use ballpark_sql::{Extreme, widen};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
@@ -258,7 +259,7 @@ impl State {
         match self {
             Self::Extreme(extreme) => {
                 let groups: Vec<usize> = groups.iter().map(|&group| group as usize).collect();
-                extreme.update_batch(slice::from_ref(rows), &groups, None, all)?;
+                add_to_some_groups(&mut **extreme, slice::from_ref(rows), &groups, all)?;
             }
             Self::Ids(ids) => ids.add(rows, groups)?,
             Self::Sets(sets) => sets.add(rows, groups)?,
@@ -284,8 +285,10 @@ impl State {
             Self::Extreme(extreme) => {
                 // DataFusion's accumulators can only be read by emptying them.
                 let values = extreme.evaluate(EmitTo::All)?;
-                extreme.update_batch(slice::from_ref(&values), &Vec::from_iter(0..groups), None, groups)?;
-                Ok(values)
+                let known = Vec::from_iter(0..values.len());
+                add_to_some_groups(&mut **extreme, slice::from_ref(&values), &known, groups)?;
+                // It has only now been told of the groups that were made since its last rows.
+                if known.len() < groups { self.values(groups) } else { Ok(values) }
             }
             Self::Ids(ids) => ids.counts(),
             Self::Sets(sets) => sets.counts(),

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, UInt32Array, UInt64Array, new_null_array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::row::{RowConverter, SortField};
-use ballpark_sql::dialect::{arithmetic, as_keys};
+use ballpark_sql::dialect::{add_to_some_groups, arithmetic, as_keys};
 use ballpark_sql::{Planned, obstacle};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -168,7 +168,7 @@ fn called(frames: &Frames, call: &AggregateFunction, of: &DataType) -> Planned<C
     let groups = frames.frames.iter().enumerate().flat_map(|(at, frame)| frame.rows.clone().map(move |_| at));
     let count = frames.frames.len();
     let values = (count > 0).then(|| {
-        accumulator.update_batch(&values, &groups.collect_vec(), None, count).ok()?;
+        add_to_some_groups(&mut *accumulator, &values, &groups.collect_vec(), count).ok()?;
         cast(&accumulator.evaluate(EmitTo::All).ok()?, of).ok()
     });
     let values = values.flatten().unwrap_or_else(|| new_null_array(of, count));

@@ -3,6 +3,9 @@
 //! A revenue of 300 to 6,500 less a cost of 250 to 5,400 lies between -5,100 and 6,250. Mostly the two are high together,
 //! but nothing says that they always are. What cannot be bounded is infinite, and a sum of it has no interval until it
 //! is exact. So it is with a quotient whose divisor may be zero: one unread row would make the sum infinite.
+//!
+//! NaN is greater than every number, so a value that may be NaN has no upper end. A step that tames an infinity, as `1 / x` does,
+//! passes a NaN on, and so keeps that end open. Only `LEAST` closes it.
 
 use std::collections::BTreeMap;
 use std::f64::consts::PI;
@@ -154,7 +157,10 @@ impl Reckoner<'_> {
                     _ => ends(),
                 }
             }
-            Expr::Negative(value) => map(self.ends(value), |end| -end),
+            Expr::Negative(value) => {
+                let ends = self.ends(value);
+                or_nan(map(ends, |end| -end), self.may_be_nan(value, ends))
+            }
             Expr::Case(case) => {
                 self.of_branches(case, |it, value| it.ends(value)).reduce(either).unwrap_or(NULL)
             }
@@ -214,7 +220,7 @@ impl Reckoner<'_> {
     fn combined(self, left: &Expr, op: Operator, right: &Expr) -> Ends {
         let (a, b) = self.ends(left);
         let (c, d) = if op == Operator::Divide { self.reciprocal(right) } else { self.ends(right) };
-        match op {
+        let ends = match op {
             Operator::Plus => hull([a + c, b + d]),
             Operator::Minus => hull([a - d, b - c]),
             Operator::Divide if a >= 0.0 && c >= 0.0 && d.is_infinite() => hull([a * c, d]),
@@ -232,7 +238,9 @@ impl Reckoner<'_> {
                 (a.min(0.0).max(-most), b.max(0.0).min(most))
             }
             _ => UNBOUNDED,
-        }
+        };
+        let has_no_reciprocal = op == Operator::Divide && !size((c, d)).is_finite();
+        or_nan(ends, has_no_reciprocal || self.may_be_nan(left, (a, b)) || self.may_be_nan(right, (c, d)))
     }
 
     fn called(self, function: &str, arguments: &[Expr]) -> Ends {
@@ -264,7 +272,7 @@ impl Reckoner<'_> {
             ("radians", _) => map(first(), f64::to_radians),
             ("degrees", _) => map(first(), f64::to_degrees),
             ("sin" | "cos" | "tanh" | "asin" | "acos" | "atan" | "atan2", _)
-                if self.may_read_nan(arguments) =>
+                if arguments.iter().any(|it| self.may_be_nan(it, self.ends(it))) =>
             {
                 UNBOUNDED
             }
@@ -281,7 +289,7 @@ impl Reckoner<'_> {
                 let (low, high) = first();
                 let has_floor = |&(test, holds): &(Test, bool)| holds && is_a_floor(test, base, self.scope);
                 let low = if self.tests_of(base).iter().any(has_floor) { low.max(0.0) } else { low };
-                if !is_whole && low < 0.0 {
+                if !is_whole && low < 0.0 || self.may_be_nan(base, (low, high)) || self.may_be_nan(exponent, (c, d)) {
                     return UNBOUNDED;
                 }
                 let ((a, b), (c, d)) =
@@ -365,11 +373,10 @@ impl Reckoner<'_> {
         }
     }
 
-    /// A stored NaN shows as a span with no end.
-    fn may_read_nan(self, values: &[Expr]) -> bool {
-        let mut columns =
-            values.iter().flat_map(Expr::column_refs).map(|column| Expr::Column(column.clone()));
-        columns.any(|it| self.scope.type_of(&it).is_floating() && !size(self.ends(&it)).is_finite())
+    /// Of a value with these `ends`. Infinities make NaN of each other, and a stored NaN shows as a span with no end.
+    fn may_be_nan(self, value: &Expr, ends: Ends) -> bool {
+        let is_of_exact_number = matches!(value, Expr::Cast(cast) if scale_of(&self.scope.type_of(&cast.expr)).is_some());
+        !size(ends).is_finite() && self.scope.type_of(value).is_floating() && !is_of_exact_number
     }
 
     /// Of the values that have a logarithm.
@@ -382,12 +389,13 @@ impl Reckoner<'_> {
         let (low, high) = self.ends(divisor);
         let nearest = self.least_size(divisor, (low, high));
         let most = nearest.max(low).max(-high).abs().recip();
-        match (low, high) {
+        let ends = match (low, high) {
             _ if low > 0.0 => (high.recip().min(most), most),
             _ if most.is_infinite() && self.has_signed_zeros(divisor) => UNBOUNDED,
             _ if low >= 0.0 => (0.0, most),
             _ => (-most, most),
-        }
+        };
+        or_nan(ends, self.may_be_nan(divisor, (low, high)))
     }
 
     /// A float's zero may be the negative one, unless it was cast from a number that has only one.
@@ -499,6 +507,10 @@ impl Reckoner<'_> {
 fn hull<const N: usize>(values: [f64; N]) -> Ends {
     let point = |value: f64| if value.is_nan() { UNBOUNDED } else { (value, value) };
     values.into_iter().map(point).reduce(either).unwrap_or(NULL)
+}
+
+fn or_nan((low, high): Ends, may_be_nan: bool) -> Ends {
+    (low, if may_be_nan { UNBOUNDED.1 } else { high })
 }
 
 fn either(a: Ends, b: Ends) -> Ends {

@@ -23,6 +23,7 @@ mod coercion;
 pub mod collect;
 mod covariance;
 mod digests;
+mod empty_groups;
 mod floats;
 mod frames;
 mod hyperbolic;
@@ -72,6 +73,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub use adapt::adapt;
+pub use empty_groups::add_to_some_groups;
 pub(crate) use adapt::{MOST_SPELLED_OUT, OF_DOUBLES};
 pub use buckets::TimeBucket;
 pub use calendar::{DAY, Period};
