@@ -49,7 +49,6 @@ def test_JR01_no_estimate_invents_a_min_in_a_plain_many_to_many_join(up):
             assert not invented, f"{update['state']}: {invented[0]}"
 
 
-@pytest.mark.xfail(reason="JR02")
 def test_JR02_a_top_n_whose_first_key_ties_waits_for_its_second(up):
     cluster = up("--workers 2 --layout fixed")
     price = f"CASE WHEN lane > 0 THEN 60 + 10 * lane + i % 3 ELSE 114 + {draw(2, 8000, 'i // 14')} * (1 - 2 * (i // 7 % 2)) END"
@@ -66,7 +65,6 @@ def test_JR02_a_top_n_whose_first_key_ties_waits_for_its_second(up):
         harness.assert_covers(sum(0 in {row[0] for row in stop["rows"]} for stop in stops), len(stops))
 
 
-@pytest.mark.xfail(reason="JR03")
 def test_JR03_a_focus_on_groups_that_are_read_whole_does_not_stop_at_the_first_few(up):
     cluster = up("--workers 2 --layout fixed")
     lane = "CASE WHEN i // 4 % 10000 = 17 THEN 417 ELSE i // 4 % 50 END"

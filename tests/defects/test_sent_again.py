@@ -140,7 +140,6 @@ def test_JK06_a_restore_of_a_replaced_table_keeps_the_retention_that_is_in_force
     assert "7 days" not in str(cluster.sql("DESCRIBE days")).split("max_gap")[0]
 
 
-@pytest.mark.xfail(reason="JK07", strict=False)
 @pytest.mark.parametrize("ranked", ["RANK() OVER (ORDER BY AVG(price))", "SUM(price)"], ids=["rank", "control"])
 def test_JK07_a_stop_waits_for_a_rank_that_it_is_told_to_judge(up, ranked):
     cluster = up(SMALL)

@@ -36,6 +36,7 @@ pub enum Aggregate {
     /// An extreme of times or texts, or any one value. It has no bounds, and is shown as it is so far.
     Provisional {
         measure: usize,
+        is_any: bool,
     },
     /// The value of a group's first or last row, which no measure keeps. It is NULL until the second pass.
     Withheld,
@@ -66,6 +67,11 @@ pub enum Aggregate {
 impl Aggregate {
     pub(crate) fn is_extreme(&self) -> bool {
         matches!(self, Self::Min { .. } | Self::Max { .. })
+    }
+
+    /// Whether one unread row could change it by any amount.
+    pub(crate) fn waits_for_all_rows(&self) -> bool {
+        self.is_extreme() || matches!(self, Self::Provisional { is_any: false, .. } | Self::Withheld)
     }
 
     pub fn needs_second_pass(&self) -> Option<&'static str> {
@@ -108,7 +114,7 @@ impl Aggregate {
             }
             Self::Min { measure, .. }
             | Self::Max { measure, .. }
-            | Self::Provisional { measure }
+            | Self::Provisional { measure, .. }
             | Self::Percentile { exact: Some(measure), .. } => totals(measure)?,
             Self::Variance { count, deviations: Some(deviations), of_sample, root, .. } => {
                 let squares = totals(deviations)?;

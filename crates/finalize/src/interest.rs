@@ -96,6 +96,11 @@ impl Interest {
         self.bind(finish).ok()?.0.columns().iter().copied().exactly_one().ok()
     }
 
+    /// Whether its column is just that key, so that each value names one of the key's own.
+    pub fn names_key(&self, finish: &Finish, key: usize) -> bool {
+        self.bind(finish).is_ok_and(|(column, _)| column.as_column().is_some() && column.columns() == [key])
+    }
+
     pub(super) fn among(&self, view: &View, groups: &[u32]) -> Result<Met> {
         let (column, values) = self.bind(view.finish)?;
         let keys = widen(&view.evaluate(column, groups)?, values.data_type())?;

@@ -89,16 +89,9 @@ pub struct Asked {
 }
 
 impl Asked {
-    /// For each column, whether it must be precise. `are_extremes` has a value for those that are estimated. No sample makes
-    /// a MIN or a MAX precise, so that counts only if it is named, or if nothing else is estimated.
-    fn counted(&self, schema: &Schema, are_extremes: &[Option<bool>]) -> Vec<bool> {
-        let has_others = are_extremes.contains(&Some(false));
-        let counts = |(field, is_extreme): (&Arc<Field>, &Option<bool>)| match is_extreme {
-            None => false,
-            Some(_) if !self.columns.is_empty() => self.columns.contains(field.name()),
-            Some(is_extreme) => !(*is_extreme && has_others),
-        };
-        schema.fields().iter().zip(are_extremes).map(counts).collect()
+    /// Whether a column that may yet change must be precise. One that cannot be judged then holds up the stop.
+    fn judges(&self, column: &Field) -> bool {
+        self.columns.is_empty() || self.columns.contains(column.name())
     }
 
     /// A cell's relative half-width, and its error [toward the target](Answer::toward).
@@ -350,16 +343,10 @@ impl Finish {
 
     /// Whether a column that must be precise has a value which a sample bounds on one side only.
     pub fn waits_for_an_extreme(&self, asked: &Asked) -> bool {
-        let counted =
-            self.outputs.iter().zip(asked.counted(&self.schema, &self.extremes())).filter(|it| it.1);
-        counted
+        let judged = self.outputs.iter().zip(self.schema.fields()).filter(|it| asked.judges(it.1));
+        judged
             .flat_map(|(output, _)| self.read_by(output))
-            .any(|it| it.is_extreme() || matches!(it, Aggregate::Distinct { .. }))
-    }
-
-    /// Whether some column has no value until the answer is exact.
-    pub fn withholds_a_column(&self) -> bool {
-        self.outputs.iter().flat_map(|it| self.read_by(it)).any(|it| matches!(it, Aggregate::Withheld))
+            .any(|it| it.waits_for_all_rows() || matches!(it, Aggregate::Distinct { .. }))
     }
 
     fn read_by<'a>(&'a self, output: &'a Output) -> impl Iterator<Item = &'a Aggregate> {
@@ -486,14 +473,23 @@ impl Finish {
         };
         confidences.iter_mut().for_each(|it| *it = it.at_odds(in_view.odds(count)));
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut errors, extremes) = (vec![NO_ERRORS; rows.len() - shown.len()], self.extremes());
-        let counted = asked.counted(&self.schema, &extremes);
-        for (output, field, &counts) in izip!(&self.outputs, self.schema.fields(), &counted) {
+        let mut errors = vec![NO_ERRORS; rows.len() - shown.len()];
+        for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
+            let counts = asked.judges(field);
             let mut cells: Vec<Cell> = match output {
                 Output::Certain(scalar) | Output::Provisional(scalar) => {
                     fields.push(field.as_ref().clone());
                     columns.push(widen(&view.evaluate(scalar, &shown)?, field.data_type())?);
                     bounds.push(None);
+                    if counts && matches!(output, Output::Provisional(_)) {
+                        // It has no bounds, but any value that has been found is a right one for ANY_VALUE.
+                        let is_any = scalar.as_column().is_some()
+                            && !self.read_by(output).any(Aggregate::waits_for_all_rows);
+                        let values = view.evaluate(scalar, &rows[shown.len()..])?;
+                        for (row, errors) in errors.iter_mut().enumerate() {
+                            *errors = errors.map(|it| it.filter(|_| is_any && values.is_valid(row)));
+                        }
+                    }
                     continue;
                 }
                 Output::Smooth(_, formula) => view.cells(formula, estimator, &rows, &confidences)?,
@@ -539,7 +535,7 @@ impl Finish {
             bounds,
             error,
             toward,
-            caveats: self.caveats().chain(caveats::of_extremes(&self.schema, &extremes, &counted)).collect(),
+            caveats: self.caveats(asked, asked.is_met_by(toward)),
             groups: count,
             deciding: largest,
             contenders,

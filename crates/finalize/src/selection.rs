@@ -1,7 +1,7 @@
 //! The [fates](crate::undecided) of one aggregation's groups under its HAVING and its LIMIT.
 
 use arrow::array::{Array, AsArray};
-use arrow::compute::SortColumn;
+use arrow::compute::{SortColumn, SortOptions};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_estimate::Estimator;
@@ -10,16 +10,24 @@ use ballpark_sql::{Scalar, widen};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use itertools::{Itertools, izip};
 
+use crate::delta::Cell;
 use crate::formula::Formula;
 use crate::luck::{Confidence, comparisons, is_for_good};
-use crate::undecided::{Fate, Logic, Score, Undecided, cut};
+use crate::undecided::{Fate, Logic, OrderKey, Score, Undecided, cut, restated};
 use crate::{Aggregate, Asked, Outline, View};
 
 #[derive(Clone, Debug)]
 pub struct Selection {
     having: Logic<Test>,
-    /// The first key of ORDER BY that is estimated, by its place, if a LIMIT or an OFFSET picks by it.
-    ranking: Option<(usize, Option<Formula>)>,
+    /// For each key of ORDER BY, its formulas if it is estimated. Empty unless a LIMIT or an OFFSET picks by it.
+    ranking: Vec<Option<Formulas>>,
+}
+
+/// Of a number by which groups are picked. `None` is one that no interval can be carried through.
+#[derive(Clone, Debug)]
+struct Formulas {
+    own: Option<Formula>,
+    restated: Vec<Option<Formula>>,
 }
 
 #[derive(Clone, Debug)]
@@ -29,7 +37,7 @@ enum Test {
     ForGood(Scalar),
     Comparison {
         op: Operator,
-        difference: Formula,
+        difference: Formulas,
         sides: Box<[Scalar; 2]>,
     },
     /// No interval tells how it will end.
@@ -44,13 +52,17 @@ impl Selection {
             expr.column_refs().into_iter().any(is_aggregate)
         };
         let is_cut = outline.fetch.is_some() || outline.skip > 0;
-        let ranking = outline.order.iter().position(|by| is_cut && is_estimated(&by.expr));
-        if ranking.is_none() && !outline.having.iter().any(is_estimated) {
+        let order = || outline.order.iter().filter(|_| is_cut).map(|by| &by.expr);
+        if !order().any(is_estimated) && !outline.having.iter().any(is_estimated) {
             return None;
         }
         let bind = |expr: &Expr| scope.bind(expr, &outline.layout()).ok();
         let formula =
             |expr: &Expr| Formula::of(expr, outline, aggregates, scope).map(Formula::with_empty_sums);
+        let formulas = |own: &Expr, sides: &[&Expr]| Formulas {
+            own: formula(own),
+            restated: sides.iter().filter_map(|side| restated(side, &is_estimated)).map(formula).collect(),
+        };
         let traced = |test: &Expr| match (test, comparisons(test, scope).first()) {
             _ if !is_estimated(test) => bind(test).map(Test::OfKeys),
             _ if is_for_good(test) => bind(test).map(Test::ForGood),
@@ -58,7 +70,7 @@ impl Selection {
                 if first == test =>
             {
                 let sides = Box::new([bind(left)?, bind(right)?]);
-                Some(Test::Comparison { op: *op, difference: formula(difference)?, sides })
+                Some(Test::Comparison { op: *op, difference: formulas(difference, &[left, right]), sides })
             }
             _ => None,
         };
@@ -66,7 +78,7 @@ impl Selection {
         let having = outline.having.iter().map(|it| Logic::of(it, &mut test)).try_collect().ok()?;
         Some(Self {
             having: Logic::All(having),
-            ranking: ranking.map(|at| (at, formula(&outline.order[at].expr))),
+            ranking: order().map(|key| is_estimated(key).then(|| formulas(key, &[key]))).collect(),
         })
     }
 
@@ -85,17 +97,18 @@ impl Selection {
             all.into_iter().zip(fates).filter(|(_, fate)| *fate != Fate::Out).unzip();
         let size = |place: usize| estimator.total(groups[place] as usize, 0);
         if finish.is_cut() && !finish.order.is_empty() {
-            let certain = &finish.order[..self.ranking.as_ref().map_or(finish.order.len(), |it| it.0)];
-            let certain = certain.iter().map(|(key, options)| {
-                view.evaluate(key, &groups).map(|values| SortColumn { values, options: Some(*options) })
-            });
-            let scores = self.ranking.as_ref().map(|(at, formula)| {
-                let (key, options) = &finish.order[*at];
-                judge.scores(formula.as_ref(), &[key], &groups).map(|scores| (scores, *options))
-            });
-            let (certain, scores): (Vec<_>, _) = (certain.try_collect()?, scores.transpose()?);
+            let key = |((key, options), formulas): (&(Scalar, SortOptions), &Option<Formulas>)| match formulas
+            {
+                Some(formulas) => {
+                    judge.scores(formulas, &[key], &groups).map(|it| OrderKey::Estimated(it, *options))
+                }
+                None => view
+                    .evaluate(key, &groups)
+                    .map(|values| OrderKey::Certain(SortColumn { values, options: Some(*options) })),
+            };
+            let keys: Vec<_> = finish.order.iter().zip(&self.ranking).map(key).try_collect()?;
             let end = finish.fetch.map_or(usize::MAX, |fetch| finish.skip.saturating_add(fetch));
-            cut(&mut fates, &certain, scores.as_ref().map(|it| (&it.0[..], it.1)), finish.skip..end)?;
+            cut(&mut fates, &keys, finish.skip..end)?;
         }
         let in_play = fates.iter().positions(|it| *it != Fate::Out).map(|at| at as u32).collect_vec();
         let deciding = match &asked.interest {
@@ -141,10 +154,10 @@ impl Judge<'_> {
 
     fn compared(
         &self,
-        (op, difference, [left, right]): (Operator, &Formula, &[Scalar; 2]),
+        (op, difference, [left, right]): (Operator, &Formulas, &[Scalar; 2]),
         groups: &[u32],
     ) -> Result<Vec<Fate>> {
-        let scores = self.scores(Some(difference), &[left, right], groups)?;
+        let scores = self.scores(difference, &[left, right], groups)?;
         let (left, right) = (self.view.floats(left, groups)?, self.view.floats(right, groups)?);
         Ok(izip!(scores, &left, &right)
             .map(|(score, left, right)| score.compared(op, [left, right]))
@@ -152,12 +165,21 @@ impl Judge<'_> {
     }
 
     /// Of a formula that is NULL where one of its `parts` is.
-    fn scores(&self, formula: Option<&Formula>, parts: &[&Scalar], groups: &[u32]) -> Result<Vec<Score>> {
-        let Some(formula) = formula else { return Ok(vec![Score::default(); groups.len()]) };
-        let plain = vec![Confidence { of_means: self.confidence, of_totals: self.confidence }; groups.len()];
-        let cells = self.view.cells(formula, self.estimator, groups, &plain)?;
+    fn scores(&self, formulas: &Formulas, parts: &[&Scalar], groups: &[u32]) -> Result<Vec<Score>> {
         let parts: Vec<_> = parts.iter().map(|part| self.view.evaluate(part, groups)).try_collect()?;
-        let score = |(row, cell)| Score { cell, may_be_null: parts.iter().any(|part| part.is_null(row)) };
-        Ok(cells.into_iter().enumerate().map(score).collect())
+        let score = |(row, cell)| Score::new(cell, parts.iter().any(|part| part.is_null(row)));
+        let scores =
+            self.cells(formulas.own.as_ref(), groups)?.into_iter().enumerate().map(score).collect_vec();
+        formulas.restated.iter().try_fold(scores, |scores, formula| {
+            Ok(izip!(scores, self.cells(formula.as_ref(), groups)?)
+                .map(|(it, cell)| it.restating(&cell))
+                .collect())
+        })
+    }
+
+    fn cells(&self, formula: Option<&Formula>, groups: &[u32]) -> Result<Vec<Cell>> {
+        let Some(formula) = formula else { return Ok(vec![Cell::default(); groups.len()]) };
+        let plain = vec![Confidence { of_means: self.confidence, of_totals: self.confidence }; groups.len()];
+        self.view.cells(formula, self.estimator, groups, &plain)
     }
 }

@@ -7,11 +7,13 @@
 //! Under `HAVING AVG(price) > 1000`, a lane at 800 ± 50 is ruled out, and one at 1,200 ± 50 is in. One at 970 ± 200 is
 //! undecided, and holds up a stop at 1%. At 995 ± 9 it is still undecided, but is as close as was asked.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, partition, take};
 use ballpark_error::Result;
 use ballpark_estimate::{Ends, Width};
+use ballpark_sql::dialect::arithmetic;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr};
 use itertools::Itertools;
 
@@ -111,9 +113,34 @@ pub struct Score {
     pub cell: Cell,
     /// It is NULL so far, and may stay so. The cell is of what it may be otherwise.
     pub may_be_null: bool,
+    /// The worst relative half-width of the estimates that it only [restates](restated).
+    pub error_within: Option<Width>,
+}
+
+/// The estimate that an expression only shifts or bends, if it does. `AVG(x) + 10000` and `LN(AVG(x))` pick the same groups as
+/// `AVG(x)`, but are within a share of themselves much sooner.
+pub fn restated<'a>(expr: &'a Expr, is_estimated: &dyn Fn(&Expr) -> bool) -> Option<&'a Expr> {
+    let operands = match (expr, arithmetic(expr)) {
+        (Expr::Cast(cast), _) => return restated(&cast.expr, is_estimated),
+        (_, Some((left, _, right))) => vec![left, right],
+        (Expr::Negative(value), _) => vec![&**value],
+        (Expr::ScalarFunction(call), _) => call.args.iter().collect(),
+        _ => return None,
+    };
+    let only = operands.into_iter().filter(|it| is_estimated(it)).exactly_one().ok()?;
+    restated(only, is_estimated).or(Some(only))
 }
 
 impl Score {
+    pub fn new(cell: Cell, may_be_null: bool) -> Self {
+        Self { cell, may_be_null, error_within: Undecided::NONE.error }
+    }
+
+    /// With one more estimate that it restates.
+    pub fn restating(self, estimate: &Cell) -> Self {
+        Self { error_within: worse(self.error_within, estimate.relative_half_width()), ..self }
+    }
+
     /// Wider than its interval, since every round is another chance to rule a group out by luck.
     pub fn ends(&self) -> Ends {
         let Some(value) = self.cell.value else { return ANYTHING };
@@ -124,7 +151,7 @@ impl Score {
     /// If it is the difference of the two `sides` of a comparison. Its tolerance is a share of the larger of those.
     pub fn compared(&self, op: Operator, sides: [Option<f64>; 2]) -> Fate {
         let larger = sides.into_iter().flatten().map(f64::abs).reduce(f64::max);
-        let error = Cell { value: larger, ..self.cell }.relative_half_width();
+        let error = worse(Cell { value: larger, ..self.cell }.relative_half_width(), self.error_within);
         match Fate::of_comparison(op, self.ends(), error) {
             Fate::In if self.may_be_null => Fate::Undecided(error),
             fate => fate,
@@ -211,27 +238,40 @@ impl<T> Logic<T> {
     }
 }
 
-/// Keeps only these `places` of an order. The groups are ordered by keys that are `certain`, and then by the `scores` of
-/// an estimate, if there is one. `fates` says at first which of them take part.
-pub fn cut(
-    fates: &mut [Fate],
-    certain: &[SortColumn],
-    scores: Option<(&[Score], SortOptions)>,
-    places: Range<usize>,
-) -> Result<()> {
-    let runs = runs(certain, fates.len(), scores.is_some())?;
-    let span = |group: usize| {
-        let (first, last) = scores.map_or((0.0, 0.0), |(scores, order)| scores[group].places(order));
-        [(runs[group], first), (runs[group], last)]
+/// One key of an order, for each group.
+pub enum OrderKey {
+    Certain(SortColumn),
+    Estimated(Vec<Score>, SortOptions),
+}
+
+/// Keeps only these `places` of an order. `fates` says at first which of the groups take part.
+pub fn cut(fates: &mut [Fate], keys: &[OrderKey], places: Range<usize>) -> Result<()> {
+    let scores = keys
+        .iter()
+        .filter_map(|key| if let OrderKey::Estimated(scores, _) = key { Some(scores) } else { None });
+    let scores = scores.collect_vec();
+    let spans = spans(keys, fates.len(), !scores.is_empty())?;
+    // A place is a group, with whether all its keys are taken at their latest, or at their earliest.
+    let by_place = |a: (usize, bool), b: (usize, bool)| {
+        let value = |key: &[Ends], (group, is_latest): (usize, bool)| {
+            0.0 + if is_latest { key[group].1 } else { key[group].0 }
+        };
+        spans
+            .iter()
+            .fold(Ordering::Equal, |so_far, key| so_far.then_with(|| value(key, a).total_cmp(&value(key, b))))
     };
-    let by_place = |a: &(usize, f64), b: &(usize, f64)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1));
-    let sorted = |end: usize, counts: fn(&Fate) -> bool| {
-        fates.iter().positions(counts).map(|group| span(group)[end]).sorted_by(by_place).collect_vec()
+    let sorted = |is_latest: bool, counts: fn(&Fate) -> bool| {
+        fates
+            .iter()
+            .positions(counts)
+            .map(|group| (group, is_latest))
+            .sorted_by(|a, b| by_place(*a, *b))
+            .collect_vec()
     };
-    let (earliest, latest) = (sorted(0, |it| *it != Fate::Out), sorted(1, |it| *it == Fate::In));
-    let best = |group| latest.partition_point(|other| by_place(other, &span(group)[0]).is_lt());
+    let (earliest, latest) = (sorted(false, |it| *it != Fate::Out), sorted(true, |it| *it == Fate::In));
+    let best = |group| latest.partition_point(|&other| by_place(other, (group, false)).is_lt());
     let worst =
-        |group| earliest.partition_point(|other| by_place(other, &span(group)[1]).is_le()).saturating_sub(1);
+        |group| earliest.partition_point(|&other| by_place(other, (group, true)).is_le()).saturating_sub(1);
     // A group that OFFSET is sure to skip is in no answer, but whether it passes moves all that follow it.
     let skipped = fates
         .iter()
@@ -240,15 +280,36 @@ pub fn cut(
     let of_skipped = skipped.fold(Undecided::NONE.error, worse);
     for (group, fate) in fates.iter_mut().enumerate().filter(|(_, fate)| **fate != Fate::Out) {
         let (best, worst) = (best(group), worst(group));
-        *fate = fate.and(match scores {
-            _ if best >= places.end || worst < places.start => Fate::Out,
-            _ if places.contains(&best) && places.contains(&worst) => Fate::In,
-            Some((scores, _)) => Fate::Undecided(worse(scores[group].cell.relative_half_width(), of_skipped)),
-            // Its place depends only on whether the groups before it pass.
-            None => Fate::Undecided(of_skipped),
+        // Any key may come to decide, since those before it may tie. With no estimate, its place depends only on whether
+        // the groups before it pass.
+        let errors =
+            scores.iter().flat_map(|it| [it[group].cell.relative_half_width(), it[group].error_within]);
+        *fate = fate.and(match () {
+            () if best >= places.end || worst < places.start => Fate::Out,
+            () if places.contains(&best) && places.contains(&worst) => Fate::In,
+            () => Fate::Undecided(errors.fold(of_skipped, worse)),
         });
     }
     Ok(())
+}
+
+/// For each key, each group's earliest and latest value. Certain keys that follow each other are numbered as one.
+fn spans(keys: &[OrderKey], groups: usize, has_estimates: bool) -> Result<Vec<Vec<Ends>>> {
+    let numbered = |keys: &[SortColumn]| -> Result<Vec<Ends>> {
+        Ok(runs(keys, groups, has_estimates)?.into_iter().map(|run| (run as f64, run as f64)).collect())
+    };
+    let (mut spans, mut certain) = (Vec::new(), Vec::new());
+    for key in keys {
+        match key {
+            OrderKey::Certain(column) => certain.push(column.clone()),
+            OrderKey::Estimated(scores, order) => {
+                spans.push(numbered(&std::mem::take(&mut certain))?);
+                spans.push(scores.iter().map(|score| score.places(*order)).collect());
+            }
+        }
+    }
+    spans.push(numbered(&certain)?);
+    Ok(spans)
 }
 
 /// Numbers the groups in the order of these keys. Equal keys share a number only if something else will order them.
@@ -279,7 +340,7 @@ mod tests {
     fn score(value: f64, half: f64) -> Score {
         let cell =
             Cell { value: Some(value), low: Some(value - half), high: Some(value + half), widening: 0.0 };
-        Score { cell, may_be_null: false }
+        Score::new(cell, false)
     }
 
     fn undecided(share: f64) -> Fate {
@@ -308,7 +369,7 @@ mod tests {
     fn a_top_two_keeps_whatever_may_overtake_the_second() {
         let scores = [score(100.0, 1.0), score(80.0, 2.0), score(50.0, 25.0), score(50.0, 1.0)];
         let mut fates = [Fate::In; 4];
-        cut(&mut fates, &[], Some((&scores, FALLING)), 0..2).unwrap();
+        cut(&mut fates, &[OrderKey::Estimated(scores.into(), FALLING)], 0..2).unwrap();
         assert_eq!(fates, [Fate::In, undecided(0.025), undecided(0.5), Fate::Out]);
     }
 
@@ -316,7 +377,7 @@ mod tests {
     fn a_leader_that_may_fail_its_having_rules_nobody_out() {
         let scores = [score(100.0, 1.0), score(80.0, 2.0), score(50.0, 1.0)];
         let mut fates = [undecided(0.3), Fate::In, undecided(0.9)];
-        cut(&mut fates, &[], Some((&scores, FALLING)), 0..1).unwrap();
+        cut(&mut fates, &[OrderKey::Estimated(scores.into(), FALLING)], 0..1).unwrap();
         assert_eq!(fates, [undecided(0.3), undecided(0.025), Fate::Out]);
     }
 
@@ -325,7 +386,17 @@ mod tests {
         let month = SortColumn { values: Arc::new(Int32Array::from(vec![2, 1, 1, 3])), options: None };
         let scores = [score(500.0, 400.0), score(10.0, 1.0), score(20.0, 1.0), Score::default()];
         let mut fates = [Fate::In; 4];
-        cut(&mut fates, &[month], Some((&scores, FALLING)), 1..3).unwrap();
+        cut(&mut fates, &[OrderKey::Certain(month), OrderKey::Estimated(scores.into(), FALLING)], 1..3)
+            .unwrap();
         assert_eq!(fates, [Fate::In, Fate::In, Fate::Out, Fate::Out]);
+    }
+
+    #[test]
+    fn a_later_estimate_orders_the_groups_that_an_earlier_one_leaves_tied() {
+        let stars = [score(5.0, 0.0), score(5.0, 0.0), score(5.0, 0.0), score(4.0, 0.0)];
+        let prices = [score(100.0, 1.0), score(80.0, 40.0), score(50.0, 1.0), score(900.0, 1.0)];
+        let mut fates = [Fate::In; 4];
+        cut(&mut fates, &[stars, prices].map(|it| OrderKey::Estimated(it.into(), FALLING)), 0..1).unwrap();
+        assert_eq!(fates, [undecided(0.01), undecided(0.5), Fate::Out, Fate::Out]);
     }
 }

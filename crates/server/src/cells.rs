@@ -55,7 +55,9 @@ pub fn csv_line<'a>(values: impl Iterator<Item = Option<&'a [u8]>>) -> Bytes {
     for (at, value) in values.enumerate() {
         line.put_slice(if at == 0 { b"" } else { b"," });
         match value {
-            Some(text) if matches!(text, b"" | br"\.") || text.iter().any(|byte| b",\"\r\n".contains(byte)) => {
+            Some(text)
+                if matches!(text, b"" | br"\.") || text.iter().any(|byte| b",\"\r\n".contains(byte)) =>
+            {
                 line.put_slice(
                     format!("\"{}\"", String::from_utf8_lossy(text).replace('"', "\"\"")).as_bytes(),
                 );

@@ -81,7 +81,8 @@ pub use instants::{IN_UTC, TimeKind};
 pub use limits::{STACK_BYTES, afford_tokens};
 pub use literals::NO_ITEMS;
 pub use names::{
-    DATABASE, absolute, column_type_name, name_in_sql, normalize, parts_in_sql, parts_of, quoted, table_name, type_name,
+    DATABASE, absolute, column_type_name, name_in_sql, normalize, parts_in_sql, parts_of, quoted, table_name,
+    type_name,
 };
 pub use obstacle::{NESTED, Obstacle, Planned, SUBQUERY, obstacle, reason_against};
 pub use once::Once;

@@ -4,7 +4,9 @@
 //! One that is `_` here is obeyed, or is refused by DataFusion or by [`crate::unsupported`].
 
 use ballpark_error::{Code, Error, Result};
-use datafusion::sql::sqlparser::ast::{Function, FunctionArgumentList, FunctionArguments, Query, Select, TableAlias, TableFactor};
+use datafusion::sql::sqlparser::ast::{
+    Function, FunctionArgumentList, FunctionArguments, Query, Select, TableAlias, TableFactor,
+};
 
 use crate::library::LIBRARY;
 use crate::{normalize, versions};
@@ -100,13 +102,17 @@ pub fn in_table(table: &mut TableFactor) -> Result<()> {
 
 /// The clauses of an aggregate mean nothing to any other function.
 pub fn in_call(call: &Function) -> Result<()> {
-    let Function { name, uses_odbc_syntax: _, parameters, args, filter, null_treatment, over, within_group } = call;
+    let Function { name, uses_odbc_syntax: _, parameters, args, filter, null_treatment, over, within_group } =
+        call;
     let is_for_rows = match args {
         FunctionArguments::List(FunctionArgumentList { duplicate_treatment, args: _, clauses }) => {
             duplicate_treatment.is_some() || !clauses.is_empty()
         }
         FunctionArguments::None | FunctionArguments::Subquery(_) => false,
-    } || filter.is_some() || null_treatment.is_some() || over.is_some() || !within_group.is_empty();
+    } || filter.is_some()
+        || null_treatment.is_some()
+        || over.is_some()
+        || !within_group.is_empty();
     let name = || name.0.last().and_then(|it| it.as_ident()).map(normalize);
     let is_scalar = || name().is_some_and(|it| LIBRARY.is_scalar(&it) && !LIBRARY.is_aggregate(&it));
     require_none(&[

@@ -16,6 +16,7 @@ use crate::sample::{Extent, Focus};
 
 /// A key may have so many more units on a sampled side than the sample suggests: the rule of three.
 const UNSEEN_UNITS: f64 = 3.0;
+const WHOLE_GROUPS: &str = "The stop waits, since each of these groups is read whole or not at all, and larger ones may not have been met.";
 
 /// A value of the focus column that has a group which may be among the largest.
 #[derive(Clone, Copy, Debug)]
@@ -90,11 +91,12 @@ impl Totals {
         };
         let pairs = extent.furthest() * sampling.partitions;
         let mut answer = estimate(plan, &groups, &sample, pairs, asked, stop)?;
-        let are_keys =
-            matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(_))) && asked.interest.is_none();
+        let is_named = |key| asked.interest.as_ref().is_some_and(|it| it.names_key(&plan.finish, key));
+        let are_keys = matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(key)) if !is_named(key));
         // However certain such a group is, those that have not been met may be larger.
         if are_keys && answer.deciding.iter().any(|&group| is_whole(group as usize)) {
             (answer.error, answer.toward) = (None, None);
+            answer.caveats.extend(asked.until.map(|_| WHOLE_GROUPS.into()));
         }
         if let Some(margins) = self.replicates.as_deref() {
             let fractions = &sample.fractions.iter().map(|&left| [left, 1.0]).collect::<Vec<_>>();

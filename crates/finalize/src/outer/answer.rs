@@ -67,14 +67,7 @@ impl Context {
         // For each of the largest rows, once it has a cell that counts.
         let mut errors: Vec<Option<Errors>> = vec![None; largest.len()];
         let mut are_keys_settled = true;
-        let is_extreme = |(column, is_estimated): (&super::column::Column, &bool)| {
-            is_estimated.then(|| column.estimated().is_some_and(|it| it.is_extreme))
-        };
-        let extremes = relation.columns.iter().zip(estimated).map(is_extreme).collect_vec();
-        let counted = asked.counted(schema, &extremes);
-        for (column, field, is_estimated, &counts) in
-            izip!(&relation.columns, schema.fields(), estimated, &counted)
-        {
+        for (column, field, is_estimated) in izip!(&relation.columns, schema.fields(), estimated) {
             if !is_estimated {
                 fields.push(field.as_ref().clone());
                 columns.push(widen(&column.take(&first(shown))?.values, field.data_type())?);
@@ -82,7 +75,7 @@ impl Context {
                 are_keys_settled &= largest.iter().all(|&row| column.is_settled(row as usize));
                 continue;
             }
-            let (Estimated { quantity, presence, doubt, is_rank, .. }, plain) =
+            let (Estimated { quantity, presence, doubt, .. }, plain) =
                 (column.as_estimate(), floats(&column.values));
             let cell = |(&row, &confidence, &is_ambiguous): (&usize, &f64, &bool)| match quantity(row) {
                 Some(quantity) if doubt.is_none() && !is_ambiguous => {
@@ -94,11 +87,8 @@ impl Context {
             let (cells, deciding) = cells.split_at(shown);
             for (error, cell, &row) in izip!(&mut errors, deciding, &largest) {
                 // Some NULLs are there to stay, as before the first month.
-                let is_excused = match cell.value {
-                    Some(_) => is_rank && cell.low.or(cell.high).is_some(),
-                    None => presence(row as usize) == Presence::Never,
-                };
-                if !is_excused && counts {
+                let is_settled = cell.value.is_none() && presence(row as usize) == Presence::Never;
+                if !is_settled && asked.judges(field) {
                     *error = Some(worse_of_each(error.unwrap_or(NO_ERRORS), asked.errors_of(cell)));
                 }
             }
@@ -126,12 +116,19 @@ impl Context {
             true => relation.context.undecided(plan, asked)?,
             false => Undecided::NONE,
         };
+        let columns_that = |is: fn(&Estimated) -> bool| {
+            let each = relation.columns.iter().zip(schema.fields());
+            each.filter(move |it| it.0.estimated().is_some_and(is)).map(|it| &**it.1)
+        };
+        let slow = columns_that(|it| it.is_extreme || it.is_rank).filter(|_| !asked.is_met_by(toward));
+        let caveats =
+            [caveats::of_extremes(columns_that(|it| it.is_extreme), asked), caveats::of_waiting(slow, asked)];
         Ok(Answer {
             rows,
             bounds,
             error,
             toward,
-            caveats: caveats::of_extremes(schema, &extremes, &counted).into_iter().collect(),
+            caveats: caveats.into_iter().flatten().collect(),
             groups,
             deciding: Vec::new(),
             contenders: Vec::new(),

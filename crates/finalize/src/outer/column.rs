@@ -50,11 +50,11 @@ pub struct Estimated {
     /// Present if it is linear in the groups' totals, and so next to nothing in a row that has not been seen.
     pub total: Option<Total>,
     pub doubt: Option<Doubt>,
-    /// A rank is never within 1%, and need not be for an answer to be usable.
+    /// Its bounds lie half a place beyond the ranks that it may have.
     pub is_rank: bool,
     /// Whether it is made of the rows' MIN and MAX alone, which no sample makes precise.
     pub is_extreme: bool,
-    /// By row, if a window has made it: the relative half-width of the estimate that orders that.
+    /// By row, if a window has made it: the worst relative half-width of the estimates that order that.
     pub ordered_by: Option<Rc<dyn Fn(usize) -> Option<Width>>>,
 }
 

@@ -20,7 +20,7 @@ use super::relation::{Relation, passed};
 use super::{Admitted, Context, Picking};
 use crate::delta::{Cell, Presence};
 use crate::luck::comparisons;
-use crate::undecided::{Fate, Logic, Score, Undecided, cut};
+use crate::undecided::{Fate, Logic, OrderKey, Score, Undecided, cut, restated};
 use crate::{Asked, Found, worse};
 
 impl Context {
@@ -52,13 +52,12 @@ impl Relation {
 
     /// The rows that may come to lie in these places of its order.
     pub(super) fn may_be_placed(mut self, places: Range<usize>) -> Planned<Self> {
-        let keys = self.order.clone().unwrap_or_default();
-        let certain = keys.iter().take_while(|(key, _)| key.is_certain());
-        let certain =
-            certain.map(|(key, by)| SortColumn { values: as_keys(&key.values), options: Some(*by) });
-        let certain = certain.collect_vec();
-        let scores = keys.get(certain.len()).map(|(key, by)| (self.scores(key), *by));
-        cut(&mut self.fates, &certain, scores.as_ref().map(|it| (&it.0[..], it.1)), places)?;
+        let keys = self.order.iter().flatten().map(|(key, by)| match key.is_certain() {
+            true => OrderKey::Certain(SortColumn { values: as_keys(&key.values), options: Some(*by) }),
+            false => OrderKey::Estimated(self.scores(key), *by),
+        });
+        let keys = keys.collect_vec();
+        cut(&mut self.fates, &keys, places)?;
         self.take(&self.in_play())
     }
 
@@ -106,6 +105,12 @@ impl Relation {
         BinaryExpr { left, op, right }: &BinaryExpr,
         difference: &Column,
     ) -> Planned<Vec<Fate>> {
+        let is_estimated = |expr: &Expr| {
+            let mut columns = expr.column_refs().into_iter();
+            columns.any(|it| self.evaluate(&it.clone().into()).is_ok_and(|it| it.estimated().is_some()))
+        };
+        let within = [left, right].into_iter().filter_map(|side| restated(side, &is_estimated));
+        let within: Vec<_> = within.map(|it| self.evaluate(it).map(|it| it.as_estimate())).try_collect()?;
         let sides = [self.evaluate(left)?, self.evaluate(right)?];
         let values = sides.each_ref().map(|side| floats(&side.values));
         let are_whole = sides.iter().all(|side| side.values.data_type().is_integer());
@@ -120,7 +125,7 @@ impl Relation {
                 let less = |a: Option<f64>, b: Option<f64>| Some(a? - b?);
                 let (low, high) = (less(left.low, right.high), less(left.high, right.low));
                 let cell = Cell { value: less(left.value, right.value), low, high, widening: 0.0 };
-                return Score { cell, may_be_null: true }.compared(*op, values);
+                return Score::new(cell, true).compared(*op, values);
             }
             let score = self.context.score(&difference, row);
             match (score.cell.low, score.cell.high) {
@@ -128,7 +133,10 @@ impl Relation {
                 (Some(low), high) if difference.is_rank && are_whole => {
                     Fate::of_comparison(*op, (low.ceil(), high.map_or(f64::INFINITY, f64::floor)), None)
                 }
-                _ => score.compared(*op, values),
+                _ => within
+                    .iter()
+                    .fold(score, |it, of| it.restating(&self.context.score(of, row).cell))
+                    .compared(*op, values),
             }
         };
         Ok((0..self.rows()).map(fate).collect())
@@ -144,22 +152,24 @@ impl Context {
     fn score(&self, of: &Estimated, row: usize) -> Score {
         match (of.quantity)(row) {
             _ if of.doubt.is_some() => Score::default(),
-            Some(quantity) => {
-                Score { cell: quantity.cell(self.confidence, self.confidence), may_be_null: false }
-            }
+            Some(quantity) => Score::new(quantity.cell(self.confidence, self.confidence), false),
             // A total to which nothing has been added is no further from zero than one that has not been seen.
             None => {
                 let reach = unseen_reach(of.total.as_ref().filter(|it| it.null_is_empty), self.confidence);
                 let reach = Some(reach).filter(|reach| reach.is_finite());
                 let cell = Cell { value: Some(0.0), low: reach.map(|it| -it), high: reach, widening: 0.0 };
-                Score { cell, may_be_null: true }
+                Score::new(cell, true)
             }
         }
     }
 
-    /// For each row, the relative half-width of the first of a window's `keys` that is estimated, if one is.
+    /// For each row, the worst relative half-width of those of a window's `keys` that are estimated, if any is.
     pub(super) fn ordered_by(self: &Rc<Self>, keys: &[Column]) -> Option<Rc<dyn Fn(usize) -> Option<Width>>> {
-        let (context, key) = (self.clone(), keys.iter().find(|key| !key.is_certain())?.as_estimate());
-        Some(Rc::new(move |row| context.score(&key, row).cell.relative_half_width()))
+        let keys = keys.iter().filter(|key| !key.is_certain()).map(Column::as_estimate).collect_vec();
+        let (context, keys) = (self.clone(), Some(keys).filter(|keys| !keys.is_empty())?);
+        let error = move |row| {
+            keys.iter().map(|key| context.score(key, row).cell.relative_half_width()).reduce(worse)?
+        };
+        Some(Rc::new(error))
     }
 }

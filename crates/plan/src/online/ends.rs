@@ -289,7 +289,10 @@ impl Reckoner<'_> {
                 let (low, high) = first();
                 let has_floor = |&(test, holds): &(Test, bool)| holds && is_a_floor(test, base, self.scope);
                 let low = if self.tests_of(base).iter().any(has_floor) { low.max(0.0) } else { low };
-                if !is_whole && low < 0.0 || self.may_be_nan(base, (low, high)) || self.may_be_nan(exponent, (c, d)) {
+                if !is_whole && low < 0.0
+                    || self.may_be_nan(base, (low, high))
+                    || self.may_be_nan(exponent, (c, d))
+                {
                     return UNBOUNDED;
                 }
                 let ((a, b), (c, d)) =
@@ -375,7 +378,8 @@ impl Reckoner<'_> {
 
     /// Of a value with these `ends`. Infinities make NaN of each other, and a stored NaN shows as a span with no end.
     fn may_be_nan(self, value: &Expr, ends: Ends) -> bool {
-        let is_of_exact_number = matches!(value, Expr::Cast(cast) if scale_of(&self.scope.type_of(&cast.expr)).is_some());
+        let is_of_exact_number =
+            matches!(value, Expr::Cast(cast) if scale_of(&self.scope.type_of(&cast.expr)).is_some());
         !size(ends).is_finite() && self.scope.type_of(value).is_floating() && !is_of_exact_number
     }
 

@@ -209,7 +209,8 @@ impl Sums {
             // The least value serves as any, and is the same whichever way the rows were read.
             ("min" | "max" | "any_value", _) if is_plainly_ordered(&data_type) => {
                 let extreme = if name == "max" { Measure::Max } else { Measure::Min };
-                Ok(Aggregate::Provisional { measure: number(&mut self.measures, extreme(filtered()?)) })
+                let measure = number(&mut self.measures, extreme(filtered()?));
+                Ok(Aggregate::Provisional { measure, is_any: name == "any_value" })
             }
             ("min" | "max", _) => {
                 obstacle("it takes MIN or MAX of something other than a number, a time or a text")

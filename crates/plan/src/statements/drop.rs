@@ -35,7 +35,8 @@ impl<'a> Dropping<'a> {
             return None;
         };
         let [name] = &names[..] else { return None };
-        let behavior = cascade.then_some(DropBehavior::Cascade).or(restrict.then_some(DropBehavior::Restrict));
+        let behavior =
+            cascade.then_some(DropBehavior::Cascade).or(restrict.then_some(DropBehavior::Restrict));
         Some(Self { kind: *kind, name, if_exists: *if_exists, is_temporary: *temporary, behavior })
     }
 }
@@ -43,7 +44,8 @@ impl<'a> Dropping<'a> {
 pub fn plan(statement: &ast::Statement, snapshot: &Snapshot) -> Result<Statement> {
     let Dropping { kind, name, if_exists, is_temporary, behavior } =
         Dropping::of(statement).ok_or_else(unsupported)?;
-    let nothing = |name: &dyn ToString| Write::Nothing { outcome: format!("there is no {}", name.to_string()) };
+    let nothing =
+        |name: &dyn ToString| Write::Nothing { outcome: format!("there is no {}", name.to_string()) };
     let write = match (kind, is_temporary) {
         (ObjectType::Table, _) => {
             match if is_temporary { new_target(name, true, snapshot) } else { target(name, snapshot) } {
@@ -78,10 +80,14 @@ pub fn require_no_view_of(name: &str, behavior: Option<DropBehavior>, snapshot: 
     let Some((view, _)) = readers.next() else { return Ok(()) };
     let view = if snapshot.may_read(view) { format!("the view {view}") } else { "a view".into() };
     let advice = format!("drop that first, or leave out {behavior} to keep it");
-    Err(Error::user(Code::Unsupported, format!("{view} reads {name}, and no DROP takes a view with it; {advice}")))
+    Err(Error::user(
+        Code::Unsupported,
+        format!("{view} reads {name}, and no DROP takes a view with it; {advice}"),
+    ))
 }
 
 fn unsupported() -> Error {
-    let form = "DROP [TEMPORARY] TABLE, VIEW or SCHEMA, and then [IF EXISTS], one name, and [CASCADE or RESTRICT]";
+    let form =
+        "DROP [TEMPORARY] TABLE, VIEW or SCHEMA, and then [IF EXISTS], one name, and [CASCADE or RESTRICT]";
     Error::user(Code::Unsupported, format!("this statement has more than is supported, which is {form}"))
 }

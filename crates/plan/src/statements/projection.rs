@@ -45,7 +45,10 @@ fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
             }
         },
         // Nothing depends on a projection, and what is read here begins with DROP TABLE.
-        ref other if let Some(Dropping { kind: _, name, if_exists, is_temporary: _, behavior: _ }) = Dropping::of(other) => {
+        ref other
+            if let Some(Dropping { kind: _, name, if_exists, is_temporary: _, behavior: _ }) =
+                Dropping::of(other) =>
+        {
             match table_name(name)? {
                 name if if_exists && !exists(&name) => {
                     return Ok(Write::SameLayout { outcome: format!("there is no {name}") });

@@ -28,7 +28,12 @@ pub fn create(statement: &ast::Statement, snapshot: &Snapshot) -> Result<Write> 
     Ok(Write::Define { change: Change::Schema(SchemaChange::Create { name, creator }), outcome })
 }
 
-pub fn drop(name: &ObjectName, if_exists: bool, behavior: Option<DropBehavior>, snapshot: &Snapshot) -> Result<Write> {
+pub fn drop(
+    name: &ObjectName,
+    if_exists: bool,
+    behavior: Option<DropBehavior>,
+    snapshot: &Snapshot,
+) -> Result<Write> {
     let name = name_of(name)?;
     let stored = match snapshot.schema_named(&name) {
         Err(_) if if_exists => return Ok(Write::Nothing { outcome: format!("there is no {name}") }),
@@ -57,7 +62,12 @@ fn require_droppable(schema: &str, snapshot: &Snapshot) -> Result<()> {
 
 fn name_of(name: &ObjectName) -> Result<String> {
     match parts_of(name) {
-        Ok((database, schema)) if name.0.len() <= 2 && database.as_ref().is_none_or(|it| it == DATABASE) => Ok(schema),
-        _ => Err(Error::user(Code::BadSql, format!("{name} is no name of a schema; write [{DATABASE}.]schema"))),
+        Ok((database, schema)) if name.0.len() <= 2 && database.as_ref().is_none_or(|it| it == DATABASE) => {
+            Ok(schema)
+        }
+        _ => Err(Error::user(
+            Code::BadSql,
+            format!("{name} is no name of a schema; write [{DATABASE}.]schema"),
+        )),
     }
 }

@@ -64,10 +64,6 @@ pub(super) struct Online<'a> {
 impl<'a> Online<'a> {
     pub fn new(run: &'a mut Run, plan: &'a Arc<OnlinePlan>, analysis: &'a mut Analysis) -> Result<Self> {
         let rows: Vec<u64> = plan.segments.iter().map(|segments| segments.rows()).collect();
-        // An answer that stopped would lack a column that was asked for.
-        if plan.finish.withholds_a_column() && run.request.columns.is_empty() {
-            run.request.until = None;
-        }
         let (bookmark, target) = (run.publisher.bookmark(), run.request.target());
         let has_cheap_rows = !plan.is_scattered()
             && plan.worker_plan.lookups.iter().all(|it| it.is_of_outliers)

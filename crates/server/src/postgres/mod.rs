@@ -413,7 +413,8 @@ impl Conversation {
         let given = Vec::from_iter(bind.parameters.iter().map(Option::as_deref).zip(formats));
         let mut types = prepared.parameter_types.clone();
         if given.len() > types.len() {
-            let message = format!("the statement has {} parameters, and is given {}", types.len(), given.len());
+            let message =
+                format!("the statement has {} parameters, and is given {}", types.len(), given.len());
             return Err(Error::user(Code::BadRequest, message));
         }
         let has_offset = |&at: &usize| {

@@ -73,7 +73,6 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub use adapt::adapt;
-pub use empty_groups::add_to_some_groups;
 pub(crate) use adapt::{MOST_SPELLED_OUT, OF_DOUBLES};
 pub use buckets::TimeBucket;
 pub use calendar::{DAY, Period};
@@ -81,6 +80,7 @@ pub use coalesce::Coalesce;
 pub(crate) use coercion::operand_groups;
 use covariance::Covariance;
 pub use digests::Digest;
+pub use empty_groups::add_to_some_groups;
 pub use floats::{Extreme, as_keys, comparable, keep_signs_of_keys, mend_floats, mend_floats_in, ordered};
 pub use frames::mend_frames;
 pub use hyperbolic::Hyperbolic;

@@ -63,12 +63,22 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
     for operation in &alter.operations {
         columns_named(operation).into_iter().try_for_each(|name| require_same_column(name, &table.schema))?;
         match operation {
-            AlterTableOperation::AddColumn { column_keyword: _, if_not_exists, column_def, column_position: None } => {
+            AlterTableOperation::AddColumn {
+                column_keyword: _,
+                if_not_exists,
+                column_def,
+                column_position: None,
+            } => {
                 if !(*if_not_exists && find(&columns, &column_def.name).is_ok()) {
                     columns.push((added(column_def, snapshot)?, None));
                 }
             }
-            AlterTableOperation::DropColumn { has_column_keyword: _, column_names, if_exists, drop_behavior } => {
+            AlterTableOperation::DropColumn {
+                has_column_keyword: _,
+                column_names,
+                if_exists,
+                drop_behavior,
+            } => {
                 require_no_view_of(&table.name, *drop_behavior, snapshot)?;
                 for name in column_names {
                     match find(&columns, name) {

@@ -59,7 +59,12 @@ pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Option<Write>> {
         FORM,
     )?;
     let target = Target::alone_in(from, snapshot)?;
-    let clause = Clause { condition: spelled(condition), predicate: None, privilege: Privilege::Delete, values: Vec::new() };
+    let clause = Clause {
+        condition: spelled(condition),
+        predicate: None,
+        privilege: Privilege::Delete,
+        values: Vec::new(),
+    };
     target.plan(MergeKind::Delete, &target.beside(others), &[clause]).map(Some)
 }
 
@@ -77,7 +82,8 @@ pub fn update(update: &Update, snapshot: &Snapshot) -> Result<Option<Write>> {
     if others.is_empty() && !moves_rows && !has_subquery(update) {
         return Ok(None);
     }
-    let clause = Clause { condition: spelled(selection), predicate: None, privilege: Privilege::Update, values };
+    let clause =
+        Clause { condition: spelled(selection), predicate: None, privilege: Privilege::Update, values };
     target.plan(MergeKind::Update, &target.beside(others), &[clause]).map(Some)
 }
 
