@@ -9,7 +9,7 @@ uncovered a shared table for good. A Bind after a failed Parse ran the statement
 **Cause.** The parser reads many dialects. Changes of rows were accepted only if they read the same when spelled again from the parts that are understood. The other statements, and
 DataFusion's own planner, matched the fields that they knew and passed over the rest with `..`.
 
-**Fix.** `DROP`, `SHOW`, `EXPLAIN`, `DESCRIBE`, `TRUNCATE` and `CREATE SCHEMA` are taken apart with no `..`, and so are a query's `Query`, `Select`, tables, aliases and calls
+**Fix.** `DROP`, `SHOW`, `EXPLAIN`, `DESCRIBE`, `TRUNCATE` and `CREATE SCHEMA` are taken apart with no `..`, and so are a query's `Query`, `Select`, tables and aliases
 (`sql/src/unheeded.rs`). `CREATE PROJECTION` gets the check of `CREATE TABLE`. The changes of rows and `CREATE TABLE` keep their comparison of spellings, which refuses a new field
 unasked. `DROP TEMPORARY TABLE` and `"$user"` are obeyed. `CASCADE` and `RESTRICT` are accepted unless a view reads the table. A stored view keeps its meaning.
 

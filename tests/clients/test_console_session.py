@@ -60,6 +60,7 @@ def test_an_estimate_too_large_for_the_storage_keeps_its_first_rows(page: Page) 
 
 
 def test_a_provisional_column_is_marked_until_it_is_exact(page: Page) -> None:
+    page.get_by_label("Columns that must be that close").fill("mean")
     stop_early(page, "SELECT MAX('no. ' || id) AS last, region, AVG(amount) AS mean FROM sales GROUP BY region")
     expect(page.get_by_role("columnheader")).to_have_text(["last (so far)", "region", "mean"])
     page.get_by_label("Stop at").select_option("")

@@ -55,7 +55,7 @@ def test_a_view_keeps_its_asof_join_and_takes_parameters(cluster: Cluster, truth
 
 def test_a_notebook_marks_a_provisional_column(cluster: Cluster) -> None:
     query = ballpark.Client(cluster.urls, cluster.token).query(SCORECARD, max_step=0.1)
-    early, exact = query.until(0.05), query.exact()
+    early, exact = query.until(0.05, columns="mean"), query.exact()
     assert (early.state, early.provisional) == ("stopped", [False, False, True])
     assert "<th>last (so far)</th>" in early._repr_html_()
     assert all(so_far[2] <= final[2] for so_far, final in zip(early.rows, exact.rows, strict=True))
@@ -63,7 +63,7 @@ def test_a_notebook_marks_a_provisional_column(cluster: Cluster) -> None:
 
 
 def test_the_terminal_marks_a_provisional_column(cluster: Cluster) -> None:
-    early = cluster.run("query", SCORECARD, "--until", "5%", "--max-step", "0.1", "--format", "table")
+    early = cluster.run("query", SCORECARD, "--until", "5%", "--columns", "mean", "--max-step", "0.1", "--format", "table")
     assert "last (so far)" in early and "may yet change: last" in early
     assert "so far" not in cluster.run("query", SCORECARD, "--format", "table")
 

@@ -110,12 +110,12 @@ def test_a_difference_of_nothing_gets_no_sign_however_often_it_is_looked_at(clie
 
 
 @pytest.mark.parametrize("groups", ["mode", "ROLLUP (mode)"])
-def test_an_extreme_holds_up_a_stop_only_if_it_is_named(client: ballpark.Client, groups: str) -> None:
+def test_an_extreme_holds_up_a_stop_unless_it_is_left_out(client: ballpark.Client, groups: str) -> None:
     sql = f"SELECT mode, AVG(miles) AS mean, MAX(revenue / miles) AS most FROM events GROUP BY {groups}"
     query = client.query(sql, max_step=0.1)
-    stop = query.until(0.02)
+    stop = query.until(0.02, columns="mean")
     assert stop.state == "stopped" and "rows read so far: most" in (stop.notice or "")
-    assert query.until(0.02, columns=["mean", "most"]).state == "exact"
+    assert query.until(0.02).state == query.until(0.02, columns=["mean", "most"]).state == "exact"
 
 
 def test_no_answer_stops_without_its_last_price_unless_that_is_asked_for(client: ballpark.Client) -> None:

@@ -194,6 +194,7 @@ def test_a_distinct_count_of_no_rows_is_zero(cluster: Cluster) -> None:
 
 
 def test_a_provisional_column_is_named_in_the_notice(cluster: Cluster) -> None:
-    *_, last = cluster.updates("SELECT AVG(amount), MAX(amount::VARCHAR) AS word FROM payments", until=0.01)
+    sql = "SELECT AVG(amount) AS mean, MAX(amount::VARCHAR) AS word FROM payments"
+    *_, last = cluster.updates(sql, until=0.01, columns=["mean"])
     assert (last["state"], last["estimated"], last["provisional"]) == ("stopped", [True, False], [False, True])
     assert "may yet change: word" in last["notice"]

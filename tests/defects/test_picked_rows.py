@@ -251,9 +251,9 @@ def test_rows_that_a_provisional_column_picks_cover(like_lanes):
     """A lane has about one dear row in a sample, so those that are seen to have any have too many."""
     dear = "SUM(CASE WHEN price > 529.7 THEN 20 ELSE 1 END)"
     lanes = (
-        f"SELECT lane, {dear} AS v, MAX(CASE WHEN price > 529.7 THEN 'dear' ELSE 'cheap' END) AS kind FROM t GROUP BY 1"
+        f"SELECT lane, {dear} AS v, ANY_VALUE(IF(price > 529.7, 'dear', 'fair')) AS kind FROM t GROUP BY 1"
     )
-    sql = f"SELECT lane, v, v_low, v_high FROM ({lanes}) d WHERE kind > 'cheap'"
+    sql = f"SELECT lane, v, v_low, v_high FROM ({lanes}) d WHERE kind < 'fair'"
     assert_rows_cover(like_lanes, "50%", lambda db: db.execute(sql), f"SELECT lane, v FROM ({lanes})")
 
 

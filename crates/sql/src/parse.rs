@@ -307,9 +307,6 @@ impl VisitorMut for Prepare {
         }
         if !self.is_stored {
             flow(unsupported::in_bare_decimal(expr))?;
-            if let Expr::Function(call) = expr {
-                flow(unheeded::in_call(call))?;
-            }
         }
         clauses::lift_null_treatment(expr);
         flow(times::spell_out(expr))?;

@@ -4,12 +4,9 @@
 //! One that is `_` here is obeyed, or is refused by DataFusion or by [`crate::unsupported`].
 
 use ballpark_error::{Code, Error, Result};
-use datafusion::sql::sqlparser::ast::{
-    Function, FunctionArgumentList, FunctionArguments, Query, Select, TableAlias, TableFactor,
-};
+use datafusion::sql::sqlparser::ast::{Query, Select, TableAlias, TableFactor};
 
-use crate::library::LIBRARY;
-use crate::{normalize, versions};
+use crate::versions;
 
 pub fn in_query(query: &Query) -> Result<()> {
     let Query {
@@ -98,27 +95,6 @@ pub fn in_table(table: &mut TableFactor) -> Result<()> {
         | TableFactor::NestedJoin { table_with_joins: _, alias } => alias.iter().try_for_each(in_alias),
         _ => Ok(()),
     }
-}
-
-/// The clauses of an aggregate mean nothing to any other function.
-pub fn in_call(call: &Function) -> Result<()> {
-    let Function { name, uses_odbc_syntax: _, parameters, args, filter, null_treatment, over, within_group } =
-        call;
-    let is_for_rows = match args {
-        FunctionArguments::List(FunctionArgumentList { duplicate_treatment, args: _, clauses }) => {
-            duplicate_treatment.is_some() || !clauses.is_empty()
-        }
-        FunctionArguments::None | FunctionArguments::Subquery(_) => false,
-    } || filter.is_some()
-        || null_treatment.is_some()
-        || over.is_some()
-        || !within_group.is_empty();
-    let name = || name.0.last().and_then(|it| it.as_ident()).map(normalize);
-    let is_scalar = || name().is_some_and(|it| LIBRARY.is_scalar(&it) && !LIBRARY.is_aggregate(&it));
-    require_none(&[
-        (*parameters != FunctionArguments::None, "a second list of arguments"),
-        (is_for_rows && is_scalar(), "DISTINCT, FILTER, OVER or an order in a function that is no aggregate"),
-    ])
 }
 
 fn in_alias(TableAlias { explicit: _, name: _, columns, at }: &TableAlias) -> Result<()> {
