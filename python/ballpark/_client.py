@@ -381,8 +381,7 @@ def _parameter(value: Any) -> Any:
     if isinstance(value, datetime):
         if getattr(value, "nanosecond", 0) > 0:
             raise ValueError(NANOSECONDS)
-        naive = value.astimezone(timezone.utc).replace(tzinfo=None) if value.tzinfo else value
-        return {"type": "TIMESTAMP", "value": naive.isoformat()}
+        return {"type": "TIMESTAMP", "value": (value.astimezone(timezone.utc) if value.tzinfo else value).isoformat()}
     for kind, sql_type in [(int, "BIGINT"), (float, "DOUBLE"), (Decimal, "DECIMAL"), (date, "DATE")]:
         if isinstance(value, kind):
             return {"type": sql_type, "value": f"{value:f}" if kind is Decimal else str(value)}

@@ -78,7 +78,6 @@ NODE = """
     })().finally(() => client.end());"""
 
 
-@pytest.mark.xfail(reason="JC02")
 def test_JC02_node_postgres_reads_an_instant_as_it_wrote_it(up):
     cluster = up(ONE)
     for zone in ["UTC", "America/Chicago"]:
@@ -87,7 +86,6 @@ def test_JC02_node_postgres_reads_an_instant_as_it_wrote_it(up):
         assert json.loads(printed) == "2026-03-01T16:00:00.000Z", zone
 
 
-@pytest.mark.xfail(reason="JC02")
 def test_JC02_ibis_reads_an_instant_as_it_wrote_it(up):
     cluster = up(ONE)
     frame = pandas.DataFrame({"picked_up": pandas.to_datetime(["2026-03-01 10:00"]).tz_localize("America/Chicago")})
@@ -463,7 +461,6 @@ def test_JC23_show_tables_heeds_its_schema_and_its_pattern_or_refuses_them(up, c
     assert "quotes" not in [name for name, *_ in attempt(cluster, f"SHOW TABLES {clause}") or []]
 
 
-@pytest.mark.xfail(reason="JC24")
 def test_JC24_an_export_keeps_instants_as_instants(up):
     cluster = up(ONE)
     loaded = cluster.load("pickups", "SELECT TIMESTAMPTZ '2026-03-01 16:00:00+00' AS picked_up")

@@ -7,7 +7,6 @@ import subprocess
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from test_remnants import StillOpen, expect
 
 #: Each statement runs often enough for the driver to prepare it, with noon in UTC for each parameter.
 RUN_EACH = """
@@ -162,8 +161,7 @@ def test_a_timestamp_of_an_earlier_release_stays_in_utc_beside_an_instant(cluste
     assert outcomes == ["none"] * 3 + [AT_NOON]
 
 
-@pytest.mark.xfail(strict=True, raises=StillOpen)
-def test_W11_jdbc_outside_utc_reads_an_instant_of_an_earlier_release(cluster, tmp_path):
+def test_W11_jdbc_outside_utc_reads_an_instant_of_an_earlier_release_once_it_is_declared(cluster, tmp_path):
     """Without its mark, a column in a backup is as such a release wrote it."""
     cluster.sql("CREATE TABLE former AS SELECT TIMESTAMPTZ '2026-01-01 12:00:00+00' AS t")
     cluster.run("backup", tmp_path)
@@ -175,5 +173,6 @@ def test_W11_jdbc_outside_utc_reads_an_instant_of_an_earlier_release(cluster, tm
     manifest.write_text(json.dumps(listed))
     cluster.run("restore", tmp_path, "former")
     cast, plain = in_tokyo(cluster, "SELECT t::TIMESTAMPTZ FROM former", "SELECT t FROM former")
-    assert cast == AT_NOON
-    expect(plain == AT_NOON, plain)
+    assert cast == AT_NOON and "ALTER COLUMN" in plain
+    cluster.sql("ALTER TABLE former ALTER COLUMN t TYPE TIMESTAMPTZ")
+    assert in_tokyo(cluster, "SELECT t FROM former") == [AT_NOON]

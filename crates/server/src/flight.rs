@@ -36,9 +36,10 @@ use tonic::{Request, Response, Status};
 
 use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length, check_sql};
 use crate::held::held_pieces;
+use crate::instants::zoned_type;
 use crate::liveness::ClientLiveness;
 use crate::precision::{Precision, SETTINGS};
-use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
+use crate::whole::{Whole, pieces, sent_columns, widely_known};
 use crate::{ipc, text};
 
 const CATALOG: &str = "ballpark";
@@ -273,7 +274,7 @@ impl FlightSqlService for Flight {
         for table in self.0.listing(&self.caller(request.metadata())?).await.map_err(status)?.relations {
             let fields = table.schema.fields().iter();
             let fields =
-                fields.map(|field| (**field).clone().with_data_type(widely_known(field.data_type())));
+                fields.map(|field| (**field).clone().with_data_type(widely_known(&zoned_type(field))));
             listing.append(
                 CATALOG,
                 &table.namespace,
@@ -361,7 +362,10 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
         }
         // Times are kept in UTC, which is what is left once the zone is taken away.
         DataType::Timestamp(unit, Some(_)) => {
-            return literal(&cast(value, &DataType::Timestamp(*unit, None))?);
+            return Ok(format!(
+                "({} AT TIME ZONE 'UTC')",
+                literal(&cast(value, &DataType::Timestamp(*unit, None))?)?
+            ));
         }
         // This refuses the nanoseconds that a cast of its text would cut off.
         DataType::Timestamp(TimeUnit::Nanosecond, None) => {
@@ -405,7 +409,7 @@ fn send(
     notice: String,
 ) -> Response<BoxStream<'static, Result<FlightData, Status>>> {
     let encoder = FlightDataEncoderBuilder::new().with_metadata(notice.into());
-    let encoder = encoder.with_schema(widely_known_columns(schema));
+    let encoder = encoder.with_schema(sent_columns(schema));
     let pieces = pieces.map(|piece| piece.map_err(|error| status(error).into()));
     Response::new(encoder.build(futures::stream::iter(pieces)).map_err(Status::from).boxed())
 }

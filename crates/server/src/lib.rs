@@ -13,6 +13,7 @@ mod flight;
 mod gateway;
 mod held;
 mod http;
+mod instants;
 mod ipc;
 mod listen;
 mod liveness;

@@ -21,6 +21,7 @@ use futures::{Stream, StreamExt};
 
 use crate::audit::Audit;
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
+use crate::instants;
 use crate::liveness::ClientLiveness;
 use crate::picking::{Picking, are_keys, have_same_keys};
 use crate::precision::Precision;
@@ -317,12 +318,19 @@ impl Whole {
 /// The rows a few at a time, in types that every client knows. There is always a first piece.
 pub fn pieces(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     const ROWS_AT_A_TIME: usize = 4096;
-    let schema = widely_known_columns(rows.schema_ref());
+    let schema = sent_columns(rows.schema_ref());
     let empty = (rows.num_rows() == 0).then(|| Ok(rows.clone()));
     checked_pieces(rows, ROWS_AT_A_TIME).chain(empty).map(move |piece| {
         let piece = piece?;
         cast_all(schema.clone(), piece.columns(), piece.num_rows())
     })
+}
+
+/// As a client gets them.
+pub fn sent_columns(schema: &Schema) -> SchemaRef {
+    let field =
+        |field: &Arc<Field>| Field::clone(field).with_data_type(widely_known(&instants::zoned_type(field)));
+    Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()).into()
 }
 
 pub fn widely_known_columns(schema: &Schema) -> SchemaRef {
@@ -333,7 +341,7 @@ pub fn widely_known_columns(schema: &Schema) -> SchemaRef {
 pub fn cast_all(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
     let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| match field.data_type() {
         kind if kind == array.data_type() => Ok(array.clone()),
-        kind => Ok(cast(&checked(array)?, kind)?),
+        kind => instants::convert(&checked(array)?, kind),
     });
     let arrays = arrays.collect::<Result<_>>()?;
     Ok(RecordBatch::try_new_with_options(

@@ -16,8 +16,6 @@ use crate::Reference;
 use crate::dialect::label_of;
 use crate::once::has;
 
-/// In the metadata of an answer's column, beside the mark of an instant.
-const STATED: &str = "ballpark.timestamptz";
 /// The label of a timestamp `AT TIME ZONE 'UTC'`, which makes an instant of a local time, and the other way round.
 pub const AT_UTC: &str = "at UTC";
 /// That of a time which is in UTC whatever the session's zone.
@@ -44,15 +42,12 @@ pub enum TimeKind {
     /// From a column of a release that did not record which of the two it was.
     Unmarked,
     Instant,
-    /// An instant for which the query has asked by the name TIMESTAMPTZ.
-    StatedInstant,
 }
 
 impl TimeKind {
     /// Of a column of a table or of an answer.
     pub fn of(column: &Field) -> Self {
         match LogicalType::of(column) {
-            Some(LogicalType::Instant) if column.metadata().contains_key(STATED) => Self::StatedInstant,
             Some(LogicalType::Instant) => Self::Instant,
             _ if has_times(column.data_type()) && !column.metadata().contains_key(LOCAL_TIME) => {
                 Self::Unmarked
@@ -62,7 +57,7 @@ impl TimeKind {
     }
 
     pub fn is_instant(self) -> bool {
-        self >= Self::Instant
+        self == Self::Instant
     }
 
     /// What says so in the metadata of a column of timestamps.
@@ -71,7 +66,6 @@ impl TimeKind {
             Self::Local => vec![LOCAL_TIME],
             Self::Unmarked => Vec::new(),
             Self::Instant => vec![LogicalType::Instant.metadata_key()],
-            Self::StatedInstant => vec![LogicalType::Instant.metadata_key(), STATED],
         }
     }
 }
@@ -182,7 +176,7 @@ pub(crate) fn of_expr(expr: &Expr, scope: &Scope) -> TimeKind {
         Expr::ScalarFunction(call) if let Some(label) = label_of(expr) => match &call.args[0] {
             time if label == AT_UTC && !kind(time).is_instant() => TimeKind::Instant,
             _ if label == AT_UTC => TimeKind::Local,
-            Expr::ScalarFunction(call) if call.name() == "text_for_instant" => TimeKind::StatedInstant,
+            Expr::ScalarFunction(call) if call.name() == "text_for_instant" => TimeKind::Instant,
             time if survives_cast(time) => kind(time),
             time if is_timestamp_label(label) => {
                 Some(kind(time)).filter(|it| !it.is_instant()).unwrap_or_default()

@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use arrow::array::{Array, RecordBatch};
-use arrow::compute::cast;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::writer::StreamWriter;
 use ballpark_cluster::{State, Update, checked, ranges_to_check};
@@ -17,6 +16,7 @@ use futures::{Stream, StreamExt};
 use serde_json::json;
 
 use super::render;
+use crate::instants;
 use crate::whole::widely_known;
 
 pub const MEDIA_TYPE: &str = "application/vnd.ballpark.arrow";
@@ -38,7 +38,9 @@ pub fn frames(
             let mut arrays: Vec<&dyn Array> = answer.rows.columns().iter().map(AsRef::as_ref).collect();
             arrays.extend(bounded().flat_map(|(_, bounds)| [&bounds.low as &dyn Array, &bounds.high]));
             let field = |(at, array): (usize, &&dyn Array)| {
-                Field::new(at.to_string(), widely_known(array.data_type()), true)
+                let declared = update.schema.fields().get(at).filter(|it| it.data_type() == array.data_type());
+                let of = declared.map_or_else(|| array.data_type().clone(), |it| instants::zoned_type(it));
+                Field::new(at.to_string(), widely_known(&of), true)
             };
             let schema = SchemaRef::new(Schema::new(Vec::from_iter(arrays.iter().enumerate().map(field))));
 
@@ -57,9 +59,8 @@ pub fn frames(
 
 /// Texts are copied only here, since a slice of views would carry all the strings of its column.
 fn piece(arrays: &[&dyn Array], schema: &SchemaRef, rows: Range<usize>) -> Result<RecordBatch> {
-    let columns = arrays
-        .iter()
-        .zip(schema.fields())
-        .map(|(array, field)| Ok(cast(&checked(&array.slice(rows.start, rows.len()))?, field.data_type())?));
+    let columns = arrays.iter().zip(schema.fields()).map(|(array, field)| {
+        instants::convert(&checked(&array.slice(rows.start, rows.len()))?, field.data_type())
+    });
     Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)
 }

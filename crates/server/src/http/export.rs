@@ -8,7 +8,6 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit};
 use axum::Extension;
 use axum::body::{Body, Bytes};
@@ -33,6 +32,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::load::from_json;
 use super::{Authenticated, Refusal, sql_body};
 use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_sql};
+use crate::instants;
 use crate::liveness::ClientLiveness;
 use crate::precision::Precision;
 use crate::seal::Seal;
@@ -275,19 +275,16 @@ fn parquet(
 
 /// Parquet has no seconds. They would be written as bare numbers.
 fn in_parquets_units(field: &FieldRef) -> Field {
-    Field::clone(field).with_data_type(match field.data_type() {
-        DataType::Timestamp(TimeUnit::Second, zone) => {
-            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
-        }
+    Field::clone(field).with_data_type(match instants::zoned_type(field) {
+        DataType::Timestamp(TimeUnit::Second, zone) => DataType::Timestamp(TimeUnit::Microsecond, zone),
         DataType::Time32(TimeUnit::Second) => DataType::Time64(TimeUnit::Microsecond),
-        other => other.clone(),
+        other => other,
     })
 }
 
 fn converted(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-    let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(column, field)| cast_with_options(column, field.data_type(), &strictly));
+    let columns = columns.map(|(column, field)| instants::convert(column, field.data_type()));
     Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
 }
 

@@ -24,6 +24,7 @@ impl Asked {
             _ if sees_instants && inferred.is_beside_timestamp() => {
                 type_for_offset(inferred).unwrap_or(Type::TEXT)
             }
+            _ if inferred.time_kind == Some(TimeKind::Instant) => Type::TIMESTAMPTZ,
             _ if inferred.logical == Some(LogicalType::Uuid) => Type::UUID,
             _ if inferred.logical == Some(LogicalType::Time) => Type::TIME,
             DataType::Time64(_) => Type::TIME,
@@ -60,6 +61,6 @@ pub fn type_for_offset(inferred: &ParameterType) -> Option<Type> {
     match inferred.time_kind.filter(|_| inferred.is_beside_timestamp())? {
         TimeKind::Local => Some(Type::TIMESTAMP),
         TimeKind::Unmarked => None,
-        TimeKind::Instant | TimeKind::StatedInstant => Some(Type::TIMESTAMPTZ),
+        TimeKind::Instant => Some(Type::TIMESTAMPTZ),
     }
 }

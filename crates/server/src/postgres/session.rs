@@ -9,7 +9,7 @@ use ballpark_catalog::{Clock, SearchPath, Setting, Table};
 use ballpark_cluster::{Caller, Cancellation, LoadRequest, Rows, TemporarySchema, Unread};
 use ballpark_error::{Code, Error, Result};
 use ballpark_plan::TextColumns;
-use ballpark_sql::{ParameterType, TimeKind};
+use ballpark_sql::ParameterType;
 use ballpark_timezone::Zone;
 use futures::stream::BoxStream;
 use pgwire::messages::response::TransactionStatus;
@@ -380,13 +380,11 @@ impl Session {
         })
     }
 
-    /// A client outside UTC would misread any instant that came without a zone. Others get one where they ask for it.
     fn for_client(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        values::for_client(
-            rows,
-            if self.sees_instants() { TimeKind::Instant } else { TimeKind::StatedInstant },
-            self.settings.is_jdbc,
-        )
+        if self.settings.has_local_client {
+            values::require_marked_times(rows.schema_ref())?;
+        }
+        values::for_client(rows, self.settings.is_jdbc)
     }
 
     pub fn sees_instants(&self) -> bool {
@@ -499,7 +497,8 @@ impl Session {
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
         let mut listing = self.gateway.listing(caller).await?;
         for relation in &mut listing.relations {
-            relation.schema = self.for_client(&RecordBatch::new_empty(relation.schema.clone()))?.schema();
+            let columns = RecordBatch::new_empty(relation.schema.clone());
+            relation.schema = values::for_client(&columns, self.settings.is_jdbc)?.schema();
         }
         pg_catalog::answer(sql, listing, self.shown(caller), &self.gateway.coordinator, caller).await
     }

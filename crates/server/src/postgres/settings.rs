@@ -133,7 +133,7 @@ pub struct Settings {
     session: BTreeMap<String, Option<String>>,
     local: BTreeMap<String, Option<String>>,
     /// Whether the client takes a timestamp with no zone for a time outside UTC, as JDBC does on such a machine.
-    has_local_client: bool,
+    pub has_local_client: bool,
     pub is_jdbc: bool,
 }
 
@@ -235,7 +235,7 @@ impl Settings {
         self.get(TIME_ZONE).filter(|zone| *zone != "UTC").and_then(zone_in_sql)
     }
 
-    /// Whether the client would misread an instant that came without a zone.
+    /// Whether the client or its session is outside UTC, so that the offset of a parameter counts.
     pub fn sees_instants(&self) -> bool {
         self.has_local_client || self.time_zone() != "UTC"
     }

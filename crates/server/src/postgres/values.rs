@@ -20,7 +20,7 @@ use chrono::Datelike;
 use pgwire::api::Type;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
-use crate::{cells, text};
+use crate::{cells, instants, text};
 
 /// PostgreSQL counts time from the year 2000.
 const EPOCH_DAYS: i32 = 10_957;
@@ -77,17 +77,11 @@ pub fn in_types(rows: &RecordBatch, wanted: &Schema) -> Option<RecordBatch> {
         .filter(|_| rows.num_columns() == wanted.fields().len())
 }
 
-/// The same rows, with a zone on the timestamps that are instants of this kind or a greater one. Times of day and UUIDs are texts, and
+/// The same rows, with a zone on the timestamps that are instants. Times of day and UUIDs are texts, and
 /// keep their marks only for a client that `needs_types` to read them as anything else, as JDBC does.
-pub fn for_client(rows: &RecordBatch, least: TimeKind, needs_types: bool) -> Result<RecordBatch> {
+pub fn for_client(rows: &RecordBatch, needs_types: bool) -> Result<RecordBatch> {
     let column = |(field, values): (&FieldRef, &ArrayRef)| {
-        let values = match *values.data_type() {
-            // A cast from a timestamp would go through the calendar, which has no infinity.
-            DataType::Timestamp(unit, None) if TimeKind::of(field) >= least => {
-                cast(&cast(values, &DataType::Int64)?, &DataType::Timestamp(unit, Some("+00:00".into())))?
-            }
-            _ => values.clone(),
-        };
+        let values = instants::convert(values, &instants::zoned_type(field))?;
         let logical = LogicalType::of(field)
             .filter(|it| needs_types && matches!(it, LogicalType::Time | LogicalType::Uuid));
         let marks = logical.map(|it| it.field("").metadata().clone()).unwrap_or_default();
@@ -98,6 +92,19 @@ pub fn for_client(rows: &RecordBatch, least: TimeKind, needs_types: bool) -> Res
         (none, _) if none.is_empty() => Ok(rows.clone()),
         (fields, columns) => Ok(RecordBatch::try_new(Schema::new(fields).into(), columns)?),
     }
+}
+
+/// For a client that would take a timestamp with no zone for a time of its own zone.
+pub fn require_marked_times(columns: &Schema) -> Result<()> {
+    let Some(column) = columns.fields().iter().find(|it| TimeKind::of(it) == TimeKind::Unmarked) else {
+        return Ok(());
+    };
+    let why = "comes from a column of an earlier release, which did not record whether it holds instants or local times";
+    let advice = "declare that by ALTER TABLE .. ALTER COLUMN .. TYPE TIMESTAMPTZ or TIMESTAMP, or cast it to TIMESTAMPTZ or VARCHAR";
+    Err(Error::user(
+        Code::Unsupported,
+        format!("{} {why}, so it might be read hours off; {advice}", column.name()),
+    ))
 }
 
 /// A message gives no format, or one for all values, or one for each.

@@ -394,7 +394,7 @@ impl<'a> Writer<'a> {
         match kind {
             TimeKind::Local => self.to_local(value),
             TimeKind::Unmarked => {}
-            TimeKind::Instant | TimeKind::StatedInstant => self.to_instant(value),
+            TimeKind::Instant => self.to_instant(value),
         }
     }
 
