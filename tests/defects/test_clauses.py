@@ -1,6 +1,7 @@
 """A clause of a statement is obeyed or refused, and a change runs once."""
 
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -128,3 +129,25 @@ def test_python_does_not_send_again_a_change_whose_end_it_did_not_see(cluster):
     assert next(iter(rise)).state == "running"
     with pytest.raises(ballpark.Error, match="sent already"):
         rise.exact()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "UPDATE {} SET fee = 27.50",
+        "UPDATE {} SET fee = -2.75e1",
+        "INSERT INTO {} VALUES (30, 'a'), (27.50, 'b')",
+        "INSERT INTO {} SELECT 27.50, note FROM {}",
+        "MERGE INTO {} USING t ON TRUE WHEN MATCHED THEN UPDATE SET fee = 27.50",
+        "UPDATE {} SET note = fee",
+        "INSERT INTO {} SELECT fee, current_date FROM {}",
+    ],
+)
+def test_a_value_is_not_stored_as_another_unasked(cluster, change):
+    cluster.sql("CREATE OR REPLACE TABLE charges AS SELECT 25 AS fee, 'toll' AS note")
+    with suppress(Refused):
+        assert cluster.last(change.replace("{}", "charges"))["state"] == "failed"
+    assert cluster.sql("SELECT * FROM charges") == [[25, "toll"]]
+    cluster.sql("UPDATE charges SET fee = fee * 1.1, note = fee::VARCHAR")
+    cluster.sql("INSERT INTO charges VALUES (30.00, NULL)")
+    assert cluster.sql("SELECT * FROM charges ORDER BY fee") == [[28, "25"], [30, None]]

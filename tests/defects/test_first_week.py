@@ -93,7 +93,6 @@ def test_JU03_a_load_does_not_say_that_rows_are_in_a_table_that_lacks_them(up, h
     assert is_there or again.returncode != 0, again.stdout + again.stderr
 
 
-@pytest.mark.xfail(reason="JU04")
 @pytest.mark.parametrize("change", ["update", "insert"])
 def test_JU04_rates_that_fill_a_bids_empty_column_do_not_become_texts(up, change):
     cluster = up(ONE)

@@ -3,7 +3,7 @@
 --: case values_have_the_types_of_their_columns_or_of_all_their_cells
 --: run in both
 CREATE TABLE t (n BIGINT, s VARCHAR, x DOUBLE, day DATE, began TIMESTAMP);
-INSERT INTO t (s, n) (VALUES ('007', 9007199254740993), (1.50, 2.5e0), (true, NULL), (NULL, '12'));
+INSERT INTO t (s, n) (VALUES ('007', 9007199254740993), (1.50::VARCHAR, 2e0), (true, NULL), (NULL, '12'));
 INSERT INTO t (x, day, began) VALUES (1e-300, '9999-12-31', '9999-12-31'), (0.1, DATE '2026-01-01', DATE '2026-01-01');
 --: same
 SELECT * FROM t;

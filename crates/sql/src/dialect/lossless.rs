@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
 use super::adapt::Adapter;
 use super::coercion::decimal;
 use super::{BARE_DECIMAL, BARE_PLACES, DAY, TIMESTAMP, digits};
+use crate::filters;
 
 /// A function that returns its argument, unless a cast to this type would change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,10 +30,15 @@ pub enum Lossless {
     Float,
     /// A DOUBLE column, which must keep a whole number.
     Double,
+    /// A column of integers. What is computed from a row is rounded to it, but not a constant, which says what is to be stored.
+    Whole,
+    /// A column of texts, in which numbers and times would sort as they are spelled.
+    Text,
 }
 
 impl Lossless {
-    pub const ALL: [Self; 5] = [Self::Date, Self::Boolean, Self::BareDecimal, Self::Float, Self::Double];
+    pub const ALL: [Self; 7] =
+        [Self::Date, Self::Boolean, Self::BareDecimal, Self::Float, Self::Double, Self::Whole, Self::Text];
 
     /// The guard that a conversion to this type needs, if any.
     pub fn to(target: &DataType) -> Option<Self> {
@@ -46,19 +52,38 @@ impl Lossless {
             Self::BareDecimal => BARE_DECIMAL,
             Self::Float => DataType::Float32,
             Self::Double => DataType::Float64,
+            Self::Whole => DataType::Int64,
+            Self::Text => DataType::Utf8View,
         }
     }
 
     /// Whether the plan alone shows that the value is kept.
     fn is_needless(self, value: &Expr, of: &DataType) -> bool {
         let constant = value.as_literal().and_then(|it| it.to_array().ok());
-        *of == self.target() || constant.is_some_and(|it| matches!(self.first_changed(&it), Ok(None)))
+        let is_computed =
+            || value.any_column_refs() || value.is_volatile() || !filters::subqueries(value).is_empty();
+        let is_exempt = match self {
+            Self::Whole => of.is_integer() || is_computed(),
+            Self::Text => of.is_string(),
+            _ => *of == self.target(),
+        };
+        is_exempt || constant.is_some_and(|it| matches!(self.first_changed(&it), Ok(None)))
     }
 
     /// A text that is not of the target type at all is left for the cast to refuse.
     fn first_changed(self, values: &ArrayRef) -> Result<Option<usize>> {
         let of = values.data_type();
         Ok(if of.is_null() {
+            None
+        } else if self == Self::Text {
+            (0..values.len()).position(|row| (of.is_numeric() || of.is_temporal()) && values.is_valid(row))
+        } else if self == Self::Whole && of.is_numeric() {
+            let numbers = cast(values, &DataType::Float64)?;
+            numbers
+                .as_primitive::<Float64Type>()
+                .iter()
+                .position(|it| it.is_some_and(|it| it.fract().abs() > 0.0))
+        } else if self == Self::Whole {
             None
         } else if of.is_string() {
             let texts = cast(values, &DataType::Utf8View)?;
@@ -94,7 +119,7 @@ impl Lossless {
                     .trim_start_matches(['0', ':', '.'])
                     .starts_with(|it: char| it.is_ascii_digit())
             }),
-            Self::Boolean => false,
+            Self::Boolean | Self::Whole | Self::Text => false,
             Self::Float => text.trim().parse().is_ok_and(|it: f32| {
                 overflows(text, it.into()) || it.is_finite() && outgrows_float(text.trim(), it)
             }),
@@ -163,6 +188,8 @@ impl ScalarUDFImpl for Lossless {
             Self::BareDecimal => "lossless_decimal",
             Self::Float => "lossless_float",
             Self::Double => "lossless_double",
+            Self::Whole => "lossless_whole",
+            Self::Text => "lossless_text",
         }
     }
 
@@ -183,6 +210,12 @@ impl ScalarUDFImpl for Lossless {
                 "has a time of day, which a DATE would lose; cast it to TIMESTAMP to keep that, or to DATE to drop it"
             }
             Self::Boolean => "is neither 0 nor 1; write a condition, as in x <> 0",
+            Self::Whole => {
+                "has a fraction, and its column has whole numbers; write ROUND(..), or give the table a DECIMAL column"
+            }
+            Self::Text => {
+                "is no text, and its column has texts; write it in quotes or cast it to VARCHAR, or give the table a column of its type"
+            }
             Self::Float => {
                 "would be another number as a FLOAT; declare the column DOUBLE, or round it with CAST(.. AS FLOAT)"
             }

@@ -14,7 +14,7 @@ use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, ScalarUDF, ident};
 use datafusion::sql::sqlparser::ast::{
-    self, Assignment, AssignmentTarget, CastKind, Delete, FromTable, Insert, ObjectName, SetExpr,
+    self, Assignment, AssignmentTarget, CastKind, Delete, FromTable, Insert, ObjectName, SelectItem, SetExpr,
     TableFactor, TableObject, TableWithJoins, Update,
 };
 use itertools::Itertools;
@@ -124,6 +124,18 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
 fn cast_cells(rows: &mut SetExpr, columns: &[&Field]) -> Result<()> {
     match rows {
         SetExpr::Query(nested) => cast_cells(&mut nested.body, columns)?,
+        // Outside, a constant would be only a column of the rows.
+        SetExpr::Select(select) => {
+            for (item, column) in select.projection.iter_mut().zip(columns) {
+                let (SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }) = item
+                else {
+                    break;
+                };
+                if column.data_type().is_integer() && parse::is_constant(value) {
+                    call_on(value, ScalarUDF::from(Lossless::Whole).name(), None);
+                }
+            }
+        }
         SetExpr::Values(values) => {
             for (at, column) in columns.iter().enumerate() {
                 let template = fill(&cast_for(&"NULL", column), &[]);
@@ -234,7 +246,7 @@ pub(super) fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String
 }
 
 /// The function that a value goes through before it is cast for a column, and that fails if the cast would change it.
-/// Whoever declares a number's places has asked for rounding to them, so such a column has none.
+/// Whoever declares a number's places has asked for rounding to them, so a DECIMAL column has none.
 fn guard_for(column: &Field) -> Option<ScalarUDF> {
     match (LogicalType::of(column), column.data_type()) {
         (Some(LogicalType::BareDecimal), _) => Some(Lossless::BareDecimal.into()),
@@ -244,6 +256,8 @@ fn guard_for(column: &Field) -> Option<ScalarUDF> {
         (Some(logical), _) => Spelling::canonical(logical).map(Into::into),
         (None, DataType::Float32) => Some(Lossless::Float.into()),
         (None, DataType::Float64) => Some(Lossless::Double.into()),
+        (None, whole) if whole.is_integer() => Some(Lossless::Whole.into()),
+        (None, text) if text.is_string() => Some(Lossless::Text.into()),
         (None, other) => Lossless::to(other).map(Into::into),
     }
 }
