@@ -7,9 +7,8 @@ use ballpark_error::{Code, Error};
 use datafusion::common::{DataFusionError, Result, SchemaError, plan_err};
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, Select, SelectItem, Statement};
 
-use super::library::LIBRARY;
-use super::limits;
 use super::scopes::has_own;
+use super::{draws, limits};
 use crate::normalize;
 use crate::visit::{visit_own_expressions_mut, visit_selects_mut};
 
@@ -89,7 +88,7 @@ fn only_place(statement: &mut Statement, is_missing: impl Fn(&Ident) -> bool) ->
 /// Whether two copies of it might have different values.
 fn may_differ(part: &Expr) -> bool {
     match part {
-        Expr::Function(call) => LIBRARY.is_volatile(call.name.to_string().to_lowercase().trim_matches('"')),
+        Expr::Function(_) => draws::is_one(part),
         other => matches!(other, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. }),
     }
 }

@@ -19,6 +19,7 @@ mod constant_keys;
 mod correlated;
 pub mod dialect;
 pub mod distinct_on;
+mod draws;
 mod duplicates;
 mod errors;
 mod fields;

@@ -15,8 +15,8 @@ use itertools::Itertools;
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
 use super::{
-    asof, clauses, distinct_on, errors, grouping, lookalikes, marks, pivot, recursion, scopes, shorthand,
-    times, unheeded, unions, unsupported, using, versions,
+    asof, clauses, distinct_on, draws, errors, grouping, lookalikes, marks, pivot, recursion, scopes,
+    shorthand, times, unheeded, unions, unsupported, using, versions,
 };
 use crate::dialect::{CELL, within_limit};
 use crate::literals;
@@ -328,7 +328,7 @@ impl VisitorMut for Prepare {
         }
         shorthand::label_cast(expr, self.labels_constants);
         flow(unsupported::in_expr(expr))?;
-        flow(shorthand::spell_out(expr))?;
+        flow(draws::without_copies(expr, shorthand::spell_out))?;
         match expr {
             Expr::Tuple(fields) => {
                 let computed = fields.iter().filter(|field| !is_constant(field)).count();
@@ -431,6 +431,7 @@ impl VisitorMut for Prepare {
 
     /// Only now is it known to be shallow enough to walk.
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        flow(draws::require_no_tested_alias(select))?;
         flow(grouping::spell_out(select))?;
         flow(unsupported::in_select(select))
     }

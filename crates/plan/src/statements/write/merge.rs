@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use ballpark_catalog::{Privilege, Snapshot, Stored, Table, staging_name};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::visit::{visit_expressions, visit_expressions_mut};
-use ballpark_sql::{normalize, parse, quoted};
+use ballpark_sql::{normalize, once, parse, quoted};
 use ballpark_storage::{find_column, primary_key};
 use datafusion::sql::sqlparser::ast::{
     Delete, Expr, FromTable, Ident, Merge, MergeAction, MergeClause, MergeClauseKind, MergeInsertExpr,
@@ -113,7 +113,9 @@ pub fn merge(merge: &Merge, snapshot: &Snapshot) -> Result<Write> {
         .map(|clause| target.clause(clause, &source_alias, [&in_target, &in_source]))
         .try_collect()?;
     let own = target.beside(&[]);
-    let write = target.plan(MergeKind::Merge, &format!("{source} {join} JOIN {own} ON {on}"), &planned)?;
+    let joined = format!("{source} {join} JOIN {own} ON {on}");
+    target.require_steady(&joined, &planned)?;
+    let write = target.plan(MergeKind::Merge, &joined, &planned)?;
     for (clause, planned) in clauses.iter().zip(&planned) {
         match clause.clause_kind {
             MergeClauseKind::Matched => {}
@@ -219,10 +221,6 @@ impl<'a> Target<'a> {
             }
             _ => return Err(unsupported(MERGE_FORM)),
         };
-        if clause.predicate.as_ref().is_some_and(is_volatile) {
-            let message = "the condition of a WHEN calls a function that gives a new value each time; call it in the source";
-            return Err(Error::user(Code::Unsupported, message));
-        }
         let predicate = clause.predicate.as_ref().map(spell);
         let condition = predicate.as_ref().map_or(applies.clone(), |more| format!("{applies} AND ({more})"));
         Ok(Clause { condition, predicate, privilege, values })
@@ -239,6 +237,20 @@ impl<'a> Target<'a> {
             }
             outcome => outcome.map(drop),
         }
+    }
+
+    /// The condition of a WHEN is written out for each column, and all its copies must agree. A view in it may be random too.
+    fn require_steady(&self, from: &str, clauses: &[Clause]) -> Result<()> {
+        let any = clauses.iter().filter_map(|it| Some(format!("({})", it.predicate.as_ref()?))).join(" OR ");
+        let draws = |test: &str| -> Result<usize> {
+            let sql = format!("SELECT TRUE FROM {from} WHERE {test}");
+            Ok(once::random_steps(&typed(parse::parse(&sql)?, &self.with_located())?.logical))
+        };
+        if any.is_empty() || draws(&any)? == draws("TRUE")? {
+            return Ok(());
+        }
+        let message = "the condition of a WHEN calls a function that gives a new value each time; call it in the source";
+        Err(Error::user(Code::Unsupported, message))
     }
 
     fn with_located(&self) -> Snapshot {
@@ -352,15 +364,6 @@ fn has_any(tree: &impl Visit, is_one: impl Fn(&Expr) -> bool) -> bool {
 
 pub(super) fn has_subquery(tree: &impl Visit) -> bool {
     has_any(tree, |expr| matches!(expr, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. }))
-}
-
-fn is_volatile(condition: &Expr) -> bool {
-    let name_of = |expr: &Expr| {
-        if let Expr::Function(call) = expr { call.name.0.last()?.as_ident().map(normalize) } else { None }
-    };
-    has_any(condition, |expr| {
-        name_of(expr).is_some_and(|name| ballpark_sql::library::LIBRARY.is_volatile(&name))
-    })
 }
 
 fn spelled(condition: &Option<Expr>) -> String {
