@@ -113,7 +113,6 @@ def test_JR05_a_quotient_that_may_be_zero_by_zero_has_no_interval_inside_a_bound
             assert len(missed) <= 5, f"{sql} is {exact}, and {len(missed)} of 20 stops are like {missed[0]}"
 
 
-@pytest.mark.xfail(reason="JR06")
 def test_JR06_a_drill_into_the_groups_that_an_estimate_picked_covers_on_a_dealt_table(up):
     cluster = up("--workers 2 --partitions 4 --layout fixed")
     cluster.load("loads", f"SELECT i AS id, {draw(3, 20000)} AS customer FROM range(3000000) t(i)", "--shard-key id")
@@ -130,7 +129,6 @@ def test_JR06_a_drill_into_the_groups_that_an_estimate_picked_covers_on_a_dealt_
         )
 
 
-@pytest.mark.xfail(reason="JR07")
 def test_JR07_the_unluckiest_groups_of_one_deal_cover_over_new_seeds(up):
     cluster = up("--workers 2 --partitions 4 --layout fixed")
     values = ", ".join(f"{draw(2 + at, 1000)} AS {name}" for at, name in enumerate("wxyz"))

@@ -23,6 +23,8 @@ use statrs::distribution::{ContinuousCDF, Normal};
 const FOR_STOPPING: f64 = 1.05;
 /// That is not enough while the variance rests on fewer pairs than this.
 const FEW_PAIRS: f64 = 32.0;
+/// The share of its misses that an interval keeps, so that the unluckiest cells of a stored order cover too.
+const FOR_ONE_ORDER: f64 = 0.75;
 /// Below this, counts are too lumpy for the allowance to shrink any further.
 const LEAST_CONFIDENCE: f64 = 0.8;
 
@@ -107,6 +109,12 @@ impl Width {
 pub fn for_few_pairs(confidence: f64, pairs: u32) -> f64 {
     let share = f64::from(pairs) / FEW_PAIRS;
     if share < 1.0 { 1.0 - (1.0 - confidence) * share } else { confidence }
+}
+
+/// The confidence to work with where ranges of a stored order are read. That order is the same for every seed, and fixes the totals
+/// of as few as 256 blocks, whose variance may be a fifth more than the rows' suggests.
+pub fn for_one_order(confidence: f64) -> f64 {
+    1.0 - (1.0 - confidence) * FOR_ONE_ORDER
 }
 
 /// A target is relative to the estimate. So near zero, a loose one would be met only by the estimates that have strayed

@@ -23,7 +23,9 @@ mod replicates;
 
 pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
-pub use interval::{SURE, Width, for_few_pairs, loosest_target, sure_half_widths, target_for_a_sign};
+pub use interval::{
+    SURE, Width, for_few_pairs, for_one_order, loosest_target, sure_half_widths, target_for_a_sign,
+};
 pub use limits::{Addend, Ends, Limits, Measured, UnitShape, size_beyond};
 pub use margins::{Margins, Mark, TwoSided};
 pub use moments::{Moments, OneSided};

@@ -27,6 +27,7 @@ pub struct Sampled {
     pub(super) formulas: Vec<Option<(Formula, Vec<Float64Array>)>>,
     /// For each aggregate, whether it is a MIN or a MAX.
     pub(super) are_extremes: Vec<bool>,
+    pub(super) is_scattered: bool,
     /// For each measure, each group's total over the rows that have been read.
     pub(super) counted: Vec<Float64Array>,
     /// For each key.
@@ -48,6 +49,8 @@ pub struct Shape<'a> {
     pub domains: &'a [Option<Domain>],
     pub are_whole: bool,
     pub may_lack_groups: bool,
+    /// Whether its units are drawn apart from their neighbours, so that no stored order bears on them.
+    pub is_scattered: bool,
 }
 
 impl Sampled {
@@ -82,6 +85,7 @@ impl Sampled {
                 .collect(),
             counted,
             domains: shape.domains.to_vec(),
+            is_scattered: shape.is_scattered,
             are_whole: shape.are_whole,
             may_lack_groups: shape.may_lack_groups,
             may_lack_empty_groups: finish.unmatched_beside(all.len()).is_some(),

@@ -132,6 +132,7 @@ impl OnlinePlan {
             finish: &self.finish,
             schema: &self.schema,
             domains: &self.domains,
+            is_scattered: self.is_scattered(),
             are_whole: self.key_of_a_group.is_some(),
             may_lack_groups: self.second_pass.is_some(),
         };

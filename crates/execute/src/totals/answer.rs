@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use arrow::array::Array;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width, for_few_pairs};
+use ballpark_estimate::{
+    Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width, for_few_pairs, for_one_order,
+};
 use ballpark_finalize::{Answer, Asked, Groups, Stop};
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{KeyOfAGroup, OnlinePlan, Side, WorkerPlan};
@@ -189,7 +191,8 @@ fn estimate(
     asked: &Asked,
     stop: Stop,
 ) -> Result<Answer> {
-    let asked = Asked { confidence: for_few_pairs(asked.confidence, pairs), ..asked.clone() };
+    let confidence = if plan.is_scattered() { asked.confidence } else { for_one_order(asked.confidence) };
+    let asked = Asked { confidence: for_few_pairs(confidence, pairs), ..asked.clone() };
     plan.finish.estimate(groups, sample, &asked, stop)
 }
 

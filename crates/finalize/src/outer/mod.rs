@@ -47,7 +47,7 @@ use std::rc::Rc;
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
-use ballpark_estimate::{Estimator, for_few_pairs};
+use ballpark_estimate::{Estimator, for_few_pairs, for_one_order};
 use ballpark_sql::{Planned, obstacle, reason_against};
 use datafusion::logical_expr::{FetchType, LogicalPlan, SkipType};
 use itertools::Itertools;
@@ -107,6 +107,8 @@ impl Context {
             Found::Sampled(sampled) => sampled.pairs,
             Found::Exact(_) => u32::MAX,
         };
+        let reads_ranges = blocks.iter().any(|it| matches!(&it.0, Found::Sampled(it) if !it.is_scattered));
+        let confidence = if reads_ranges { for_one_order(confidence) } else { confidence };
         let confidence = for_few_pairs(confidence, blocks.iter().map(pairs).min().unwrap_or(u32::MAX));
         let (stop, names, picking, admitted) =
             (Box::new(stop), Cell::new(0), Picking::None.into(), Admitted::Passing.into());

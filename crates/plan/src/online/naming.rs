@@ -2,7 +2,9 @@
 //!
 //! A load shuffles rows that have no key, and those of one key. No stored value can depend on that order, but a query can: it may
 //! name the ids that a `LIMIT` gave. Such a query's units are [scattered](crate::Units::are_scattered), however large its table is.
-//! A table that is read from a projection is exempt, since no `LIMIT` gives its rows in that order.
+//!
+//! No `LIMIT` gives a projection's rows in their order, but an estimate tells of it: the groups that looked largest had many rows in the
+//! runs that it read. So there it is a total over a list of many values that is scattered.
 
 use std::collections::{HashMap, HashSet};
 
@@ -20,18 +22,61 @@ use super::scope::Scope;
 const FEW_COMBINATIONS: f64 = 1024.0;
 /// Every interval allows for so many units that the sample lacks.
 const FEW_VALUES: f64 = 3.0;
+/// The luck of no more picked groups than this adds less to a variance than every interval allows for.
+const FEW_PICKS: f64 = 8.0;
+/// A table that has rows for less than this share of a column's values is a list of some, and no dimension.
+const NEARLY_ALL: f64 = 0.9;
 /// A pattern, or any other text that is searched, may list a value for so many of its bytes.
 const BYTES_OF_A_VALUE: f64 = 8.0;
 
 /// The inputs whose rows it can.
 pub fn singled_out(query: &Query, scope: &Scope) -> Inputs {
+    let exprs = all_expressions(query);
+    let listed =
+        listed(&exprs).into_iter().filter(|&(_, values)| values > FEW_VALUES).map(|(column, _)| column);
+    let joined = joining(&exprs, scope).flat_map(Expr::column_refs);
+    told_apart_by(joined.chain(listed), scope) | picked(&exprs, &query.groups, scope)
+}
+
+/// The inputs whose rows an outer query can single out, by the keys of their groups.
+pub fn singled_out_by_groups(query: &Query, scope: &Scope) -> Inputs {
+    told_apart_by(query.groups.iter().flat_map(Expr::column_refs), scope)
+        | picked(&all_expressions(query), &[], scope)
+}
+
+/// The projections of which a list names many values. Those that are each a group by one of these `keys` are never added up.
+fn picked(exprs: &[&Expr], keys: &[Expr], scope: &Scope) -> Inputs {
+    let is_key = |column: &Column| keys.iter().any(|key| scope.uncast(key).try_as_col() == Some(column));
+    let stored = |column: &Column| scope.stored(&column.clone().into());
+    let listed = listed(exprs).into_iter().filter(|&(column, values)| values > FEW_PICKS && !is_key(column));
+    let mut picked = listed.filter_map(|(column, _)| stored(column)).collect_vec();
+    for columns in joining(exprs, scope).map(Expr::column_refs).filter(|it| !it.iter().any(|it| is_key(it))) {
+        let columns = columns.into_iter().filter_map(stored).collect_vec();
+        picked.extend(columns.iter().filter(|&&(input, at)| {
+            let of_a_list = FEW_PICKS + 1.0..NEARLY_ALL * scope.facts(input).distinct(at);
+            columns.iter().any(|&(other, _)| of_a_list.contains(&scope.facts(other).table_rows()))
+        }));
+    }
+    let hidden = picked.into_iter().filter(|&(input, _)| scope.facts(input).is_order_hidden);
+    hidden.fold(0, |inputs, (input, _)| inputs | 1 << input)
+}
+
+fn all_expressions(query: &Query) -> Vec<&Expr> {
     let calls = query.aggregates.iter().map(|call| &call.params);
     let mut exprs = expressions(&query.block);
     exprs.extend(calls.flat_map(|call| call.args.iter().chain(call.filter.as_deref())));
     exprs.extend(query.groups.iter().chain(query.by_key.iter().flat_map(ByKey::reads)));
+    exprs
+}
 
+fn joining<'a>(exprs: &[&'a Expr], scope: &Scope) -> impl Iterator<Item = &'a Expr> {
+    exprs.iter().copied().filter(|it| scope.inputs_of(it).count_ones() > 1)
+}
+
+/// How many values of each column their constants can name.
+fn listed<'a>(exprs: &[&'a Expr]) -> HashMap<&'a Column, f64> {
     let mut constants = HashMap::new();
-    for expr in &exprs {
+    for &expr in exprs {
         _ = expr.apply(|part| {
             let named = named_values(part);
             let columns = if named.is_empty() { HashSet::new() } else { part.column_refs() };
@@ -41,17 +86,7 @@ pub fn singled_out(query: &Query, scope: &Scope) -> Inputs {
             Ok(TreeNodeRecursion::Continue)
         });
     }
-    let values =
-        constants.into_iter().map(|((column, _), values)| (column, values)).into_grouping_map().sum();
-    let listed = values.into_iter().filter(|&(_, values)| values > FEW_VALUES).map(|(column, _)| column);
-    let joined =
-        exprs.iter().filter(|it| scope.inputs_of(it).count_ones() > 1).flat_map(|it| it.column_refs());
-    told_apart_by(joined.chain(listed), scope)
-}
-
-/// The inputs whose rows an outer query can single out, by the keys of their groups.
-pub fn singled_out_by_groups(query: &Query, scope: &Scope) -> Inputs {
-    told_apart_by(query.groups.iter().flat_map(Expr::column_refs), scope)
+    constants.into_iter().map(|((column, _), values)| (column, values)).into_grouping_map().sum()
 }
 
 fn told_apart_by<'a>(columns: impl Iterator<Item = &'a Column>, scope: &Scope) -> Inputs {
