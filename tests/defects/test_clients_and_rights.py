@@ -246,7 +246,6 @@ def test_JC13_a_search_path_with_the_users_schema_is_honoured_or_refused(up):
         assert cluster.sql("SELECT COUNT(*) FROM public.rates") == [[1]], path
 
 
-@pytest.mark.xfail(reason="JC14")
 def test_JC14_a_copy_keeps_to_its_statement_timeout(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE rates (id INTEGER)")
@@ -269,7 +268,6 @@ def test_JC14_a_copy_keeps_to_its_statement_timeout(up):
     assert cluster.sql("SELECT COUNT(*) FROM rates") == [[1]]
 
 
-@pytest.mark.xfail(reason="JC15")
 def test_JC15_asyncpg_copies_the_times_that_it_has_read(up):
     cluster = up(ONE)
     run(cluster, "CREATE TABLE docks (opens TIME)", "CREATE TABLE more_docks (opens TIME)")
@@ -332,7 +330,6 @@ def test_JC18_dbt_builds_a_model_again_after_a_reader_is_revoked(up):
         assert cluster.sql("SELECT run FROM marts.margins") == [[number]]
 
 
-@pytest.mark.xfail(reason="JC19")
 @pytest.mark.parametrize(
     "change",
     [

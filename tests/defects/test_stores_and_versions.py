@@ -472,7 +472,6 @@ def test_JP16_a_file_that_google_stores_in_gzip_is_loaded(up, store):
 # The PostgreSQL wire
 
 
-@pytest.mark.xfail(reason="JP17")
 def test_JP17_a_copy_may_come_in_large_messages(up):
     cluster = up(SMALL)
     url = urlparse(cluster.urls[0])

@@ -37,6 +37,7 @@ pub use ballpark_write::access::{
 };
 pub use ballpark_write::backup::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
 pub use ballpark_write::bucket::FilesToSave;
+pub use ballpark_write::deadline::overdue;
 pub use ballpark_write::keys::Upsert;
 pub use ballpark_write::load::{Import, LoadRequest, Publish, Replacing, Rows};
 pub use ballpark_write::transaction::{Draft, Effect, InTransaction};

@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
+use std::fmt::Display;
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, TimeUnit};
@@ -11,7 +12,10 @@ use ballpark_storage::LogicalType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{self, FromTable, SetExpr, UpdateTableFromKind, Value};
+use datafusion::sql::sqlparser::ast::{
+    self, Assignment, AssignmentTarget, FromTable, MergeAction, MergeInsertExpr, MergeInsertKind, ObjectName,
+    OnConflict, OnConflictAction, OnInsert, SetExpr, TableFactor, TableObject, UpdateTableFromKind, Value,
+};
 use itertools::{Either, Itertools};
 
 use crate::dialect::{OF_DOUBLES, operand_groups, type_of};
@@ -193,9 +197,23 @@ fn as_query(
     let select = |tables: Vec<String>, tests: Vec<String>| {
         format!(
             "SELECT {} FROM {}",
-            tests.iter().zip(0..).map(|(it, at)| format!("{it} AS p{at}")).join(", "),
+            tests
+                .iter()
+                .filter(|it| it.contains('$'))
+                .zip(0..)
+                .map(|(it, at)| format!("{it} AS p{at}"))
+                .join(", "),
             tables.join(", ")
         )
+    };
+    let inserted = |table: &dyn Display, prefix: &str, columns: &[ObjectName], values: &ast::Values| {
+        let mut columns = texts(columns);
+        if columns.is_empty() {
+            let all = plan(&format!("SELECT * FROM {table}"))?;
+            columns.extend(all.schema().fields().iter().map(|field| quoted(field.name())));
+        }
+        let stored = values.rows.iter().flat_map(|row| columns.iter().zip(row.iter()));
+        Some(stored.map(|(column, value)| format!("{prefix}{column} = ({value})")).collect_vec())
     };
     Some(match statement {
         ast::Statement::Query(_) => sql.into(),
@@ -209,23 +227,62 @@ fn as_query(
                 .from
                 .iter()
                 .flat_map(|(UpdateTableFromKind::BeforeSet(it) | UpdateTableFromKind::AfterSet(it))| it);
-            let stored = update.assignments.iter().map(|it| format!("{} = ({})", it.target, it.value));
-            select(texts(from.chain([&update.table])), stored.chain(texts(&update.selection)).collect())
+            let stored = assigned(&name_of(&update.table.relation)?, &update.assignments);
+            select(texts(from.chain([&update.table])), [stored, texts(&update.selection)].concat())
+        }
+        ast::Statement::Merge(merge) => {
+            let (table, mut tests) = (name_of(&merge.table)?, texts([&merge.on]));
+            for clause in &merge.clauses {
+                tests.extend(texts(&clause.predicate));
+                match &clause.action {
+                    MergeAction::Update(update) => tests.extend(assigned(&table, &update.assignments)),
+                    MergeAction::Insert(MergeInsertExpr {
+                        columns,
+                        kind: MergeInsertKind::Values(values),
+                        ..
+                    }) => tests.extend(inserted(&merge.table, &format!("{table}."), columns, values)?),
+                    _ => {}
+                }
+            }
+            select(texts([&merge.table, &merge.source]), tests)
         }
         ast::Statement::Insert(insert) => {
-            let source = insert.source.as_ref()?;
-            let SetExpr::Values(values) = &*source.body else { return Some(source.to_string()) };
-            let mut columns = texts(&insert.columns);
-            if columns.is_empty() {
-                let all = plan(&format!("SELECT * FROM {}", insert.table))?;
-                columns.extend(all.schema().fields().iter().map(|field| quoted(field.name())));
+            let (source, table) = (insert.source.as_ref()?, &insert.table);
+            let TableObject::TableName(name) = table else { return None };
+            let own =
+                insert.table_alias.as_ref().map_or(name.0.last()?.to_string(), |it| it.alias.to_string());
+            let mut tables = vec![format!("{table} AS {own}")];
+            let mut tests = match &*source.body {
+                SetExpr::Values(values) => inserted(table, &format!("{own}."), &insert.columns, values)?,
+                _ if insert.on.is_none() => return Some(source.to_string()),
+                _ => vec![format!("EXISTS ({source})")],
+            };
+            if let Some(OnInsert::OnConflict(OnConflict {
+                action: OnConflictAction::DoUpdate(update), ..
+            })) = &insert.on
+            {
+                tables.push(format!("{table} AS excluded"));
+                tests.extend(assigned(&own, &update.assignments).into_iter().chain(texts(&update.selection)));
             }
-            let stored = values.rows.iter().flat_map(|row| columns.iter().zip(row.iter()));
-            let stored = stored.map(|(column, value)| format!("{column} = ({value})"));
-            select(texts([&insert.table]), stored.filter(|test| test.contains('$')).collect())
+            select(tables, tests)
         }
         _ => return None,
     })
+}
+
+/// What a statement calls the table that it changes.
+fn name_of(table: &TableFactor) -> Option<String> {
+    let TableFactor::Table { name, alias, .. } = table else { return None };
+    Some(alias.as_ref().map_or(name.0.last()?.to_string(), |it| it.name.to_string()))
+}
+
+fn assigned(table: &str, assignments: &[Assignment]) -> Vec<String> {
+    let each = assignments.iter().flat_map(|it| match (&it.target, &it.value) {
+        (AssignmentTarget::Tuple(columns), ast::Expr::Tuple(values)) => columns.iter().zip(values).collect(),
+        (AssignmentTarget::ColumnName(column), value) => vec![(column, value)],
+        _ => Vec::new(),
+    });
+    each.map(|(column, value)| format!("{table}.{column} = ({value})")).collect()
 }
 
 fn texts(parts: impl IntoIterator<Item = impl ToString>) -> Vec<String> {

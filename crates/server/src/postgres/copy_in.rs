@@ -228,7 +228,8 @@ impl Decoder {
         }
         let kind = match (LogicalType::of(field), value.len()) {
             (Some(LogicalType::Uuid), 16) => Type::UUID,
-            (Some(LogicalType::Time), 8) => Type::TIME,
+            // A driver that was told of a text sends one, and 08:30:00 has eight bytes too.
+            (Some(LogicalType::Time), 8) if value[0] == 0 => Type::TIME,
             (Some(LogicalType::Instant), _) => Type::TIMESTAMPTZ,
             _ => pg_type(field.data_type()).0,
         };

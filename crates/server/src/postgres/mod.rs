@@ -604,6 +604,7 @@ impl Conversation {
     /// A cancel counts until the client has sent all its rows. After that the load may be committing.
     async fn copy_in(&mut self, sql: &str, copy: CopyIn, next: Next) -> Result<Reply> {
         let columns = self.cancel.or(self.session.plan_copy(sql, &copy, next)).await?;
+        let timeout = self.session.timeout()?;
         let (code, width) = (i16::from(copy.dialect.is_none()), columns.given.len());
         self.wire
             .send(Out::CopyInResponse(CopyInResponse::new(code as i8, width as i16, vec![code; width])))
@@ -611,7 +612,15 @@ impl Conversation {
         self.wire.flush().await?;
         let (mut sender, data) = futures::channel::mpsc::channel(1);
         let receiving = async {
-            while let Some(bytes) = self.cancel.or(self.wire.copy_data()).await.transpose() {
+            // Once all its rows have come, it is being committed.
+            let mut overdue = std::pin::pin!(ballpark_cluster::overdue(timeout, std::time::Duration::ZERO));
+            loop {
+                let bytes = tokio::select! {
+                    biased;
+                    error = &mut overdue => Err(error),
+                    bytes = self.cancel.or(self.wire.copy_data()) => bytes,
+                };
+                let Some(bytes) = bytes.transpose() else { break };
                 let is_last = bytes.is_err();
                 if sender.send(bytes).await.is_err() || is_last {
                     break;

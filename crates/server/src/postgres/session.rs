@@ -521,9 +521,17 @@ impl Session {
     }
 
     fn shown(&self, caller: &Caller) -> Shown {
+        self.settings.shown(self.timeout_of(caller))
+    }
+
+    fn timeout_of(&self, caller: &Caller) -> Option<Duration> {
         let seconds =
             caller.setting(&self.gateway.coordinator.catalog.known().access, Setting::StatementTimeout);
-        self.settings.shown(seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()))
+        seconds.and_then(|it| Duration::try_from_secs_f64(it).ok())
+    }
+
+    pub fn timeout(&self) -> Result<Option<Duration>> {
+        Ok(self.timeout_of(&self.caller(Next::More)?))
     }
 
     fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {

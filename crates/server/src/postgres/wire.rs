@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use ballpark_cluster::Interrupt;
 use ballpark_error::{Code, Error, Kind};
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures::{FutureExt, SinkExt, StreamExt};
 use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, protocol_negotiation};
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError};
+use pgwire::messages::copy::CopyData;
 use pgwire::messages::extendedquery::Parse;
 use pgwire::messages::simplequery::Query;
 use pgwire::messages::startup::{Authentication, ParameterStatus, PasswordMessageFamily};
@@ -228,11 +229,13 @@ struct Bounded {
     /// The bytes of the messages that have been read and not yet answered.
     unanswered: usize,
     held: Held,
+    /// How much of a CopyData is still to come. Its bytes are passed on as they arrive, so it may be of any size.
+    copy_left: usize,
 }
 
 impl Bounded {
     fn new(codec: PgWireMessageServerCodec<()>, limit: usize, visitor: &Visitor) -> Self {
-        Self { codec, limit, unanswered: 0, held: visitor.hold() }
+        Self { codec, limit, unanswered: 0, held: visitor.hold(), copy_left: 0 }
     }
 
     fn forget_answered(&mut self) {
@@ -246,9 +249,21 @@ impl Decoder for Bounded {
     type Error = PgWireError;
 
     fn decode(&mut self, received: &mut BytesMut) -> Result<Option<In>, PgWireError> {
-        let (Self { codec, limit, unanswered, held }, before) = (self, received.len());
+        let (Self { codec, limit, unanswered, held, copy_left }, before) = (self, received.len());
         held.resize(*unanswered + before).map_err(io::Error::other)?;
+        if let (0, Some(&[b'd', ref length @ ..])) = (*copy_left, received.first_chunk::<5>())
+            && u32::from_be_bytes(*length) as usize > *limit
+            && *limit > MAX_PASSWORD_BYTES
+        {
+            *copy_left = u32::from_be_bytes(*length) as usize - length.len();
+            received.advance(5);
+        }
         let message = match received.first() {
+            _ if *copy_left > 0 => {
+                let piece = received.split_to(received.len().min(*copy_left)).freeze();
+                *copy_left -= piece.len();
+                (!piece.is_empty()).then(|| In::CopyData(CopyData::new(piece)))
+            }
             Some(b'p') => password(received),
             Some(b'Q' | b'P') if has_other_encoding(received) => codec.decode(received)?.map(without_text),
             _ => codec.decode(received)?,
