@@ -128,7 +128,6 @@ def skewed(cluster):
     return "SELECT lane_id, AVG(revenue) AS rate FROM events GROUP BY 1"
 
 
-@pytest.mark.xfail(reason="JU06")
 def test_JU06_an_estimate_as_csv_says_that_it_lacks_groups(up):
     cluster = up(ONE)
     sql = skewed(cluster)
@@ -137,7 +136,6 @@ def test_JU06_an_estimate_as_csv_says_that_it_lacks_groups(up):
     assert lanes == 20020 or re.search("missing|lack|not been (met|seen)|unseen", done.stderr), (lanes, done.stderr)
 
 
-@pytest.mark.xfail(reason="JU07")
 def test_JU07_the_columns_of_a_csv_do_not_depend_on_where_the_query_stopped(up):
     cluster = up(ONE)
     skewed(cluster)
@@ -149,7 +147,6 @@ def test_JU07_the_columns_of_a_csv_do_not_depend_on_where_the_query_stopped(up):
     assert header("5%") == header("0.0000001%")
 
 
-@pytest.mark.xfail(reason="JU08")
 def test_JU08_the_tutorials_bid_can_be_priced_twice(up, tmp_path):
     cluster = up(ONE)
     cluster.load("events", "SELECT i % 300 AS lane_id, 900 + i % 211 AS revenue FROM range(30000) t(i)")
@@ -161,7 +158,6 @@ def test_JU08_the_tutorials_bid_can_be_priced_twice(up, tmp_path):
     assert cluster.sql("SELECT COUNT(*) FROM private.bid") == [[200]]
 
 
-@pytest.mark.xfail(reason="JU09")
 def test_JU09_the_name_that_an_error_suggests_works(up):
     cluster = up(ONE)
     name = "Bid2027"

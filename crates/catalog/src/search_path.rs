@@ -93,6 +93,21 @@ impl Snapshot {
         [PUBLIC_SCHEMA, PRIVATE_SCHEMA].map(String::from).into_iter().chain(created).collect()
     }
 
+    /// A stored name as this user writes it in a query.
+    pub(crate) fn name_in_sql(&self, name: &str) -> String {
+        let spelled = |part: &str| {
+            let is_plain = part.chars().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_');
+            match is_plain && !part.starts_with(|it: char| it.is_ascii_digit()) {
+                true => part.into(),
+                false => format!("\"{}\"", part.replace('"', "\"\"")),
+            }
+        };
+        match self.access.schemas.split(name) {
+            (PUBLIC_SCHEMA, table) => spelled(table),
+            (schema, table) => format!("{}.{}", spelled(self.search_path.shown(schema)), spelled(table)),
+        }
+    }
+
     /// A stored name as lists show it to this user.
     pub fn shown_name(&self, name: &str) -> String {
         let (schema, table) = self.access.schemas.split(name);

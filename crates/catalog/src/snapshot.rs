@@ -111,7 +111,7 @@ impl Snapshot {
             let likeness = |known: &str| strsim::jaro_winkler(&bare(known), &bare(name));
             let alike = self.tables.keys().filter(|known| likeness(known) > 0.8 && self.may_mention(known));
             let advice = match alike.max_by(|a, b| likeness(a).total_cmp(&likeness(b))) {
-                Some(known) => format!("did you mean {}?", self.shown_name(known)),
+                Some(known) => format!("did you mean {}?", self.name_in_sql(known)),
                 None => "SHOW TABLES lists the tables".into(),
             };
             Error::user(Code::UnknownTable, format!("there is no table {}; {advice}", self.shown_name(name)))

@@ -39,6 +39,16 @@ impl Until {
         Self { share: self.share.map(|share| share.min(loosest_target(confidence))), ..self }
     }
 
+    /// What a stop has shown of each value, if a relative error does not tell that.
+    pub fn unless_a_share(self) -> Option<String> {
+        let rules = [
+            self.share.map(|share| format!("within ±{}%", (100.0 * share) as f32)),
+            self.width.map(|width| format!("within ±{width}")),
+            self.sign.then(|| "sure of their signs".into()),
+        ];
+        (self.width.is_some() || self.sign).then(|| rules.into_iter().flatten().join(" or "))
+    }
+
     /// It is within the [target](Self::target) just if the cell is close enough.
     pub(crate) fn error_of(self, cell: &Cell, confidence: f64) -> Option<Width> {
         let by_width = self.width.and_then(|width| Some(cell.reach()?.map(|reach| reach / width)));

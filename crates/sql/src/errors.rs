@@ -72,7 +72,11 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
 }
 
 /// Those of DataFusion's messages that speak of its own workings, each as a pattern and what replaces it.
-const REWORDINGS: [(&str, &str); 7] = [
+const REWORDINGS: [(&str, &str); 8] = [
+    (
+        "(?i).*Ambiguous reference to unqualified field (.*)",
+        "several tables here have a column $1; write it with its table's name, even after USING",
+    ),
     (
         r#"Column in (.*) must be in GROUP BY .* column "(.*?)" must appear.*"#,
         "$2 in the $1 must be in GROUP BY, or under an aggregate such as ANY_VALUE",

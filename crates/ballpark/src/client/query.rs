@@ -100,14 +100,14 @@ pub async fn show(client: &Client, sql: &str, options: &Options, ctrl_c: &CtrlC)
             if let Some(screen) = &mut screen
                 && (update.state == State::Waiting || drawn_at.is_none_or(|at| at.elapsed() >= FRAME))
             {
-                screen.draw(&frame(&update, screen.room(&update), confidence), false)?;
+                screen.draw(&frame(&update, screen.room(&update), until, confidence), false)?;
                 drawn_at = Some(Instant::now());
             }
             // Where a table cannot be drawn over, a short one is logged each time that the error has halved.
             if let (Format::Table, None, State::Running) = (format, &screen, update.state)
                 && let Some(error) = update.relative_error.filter(|error| *error < logged_error / 2.0)
             {
-                eprintln!("{}\n", frame(&update, ROWS_LOGGED, confidence).join("\n"));
+                eprintln!("{}\n", frame(&update, ROWS_LOGGED, until, confidence).join("\n"));
                 logged_error = error;
             }
             last = Some(update);
@@ -123,13 +123,15 @@ pub async fn show(client: &Client, sql: &str, options: &Options, ctrl_c: &CtrlC)
     let last = last.ok_or_else(cancelled)?;
     match (format, &mut screen) {
         (_, Some(screen)) => {
-            screen.draw(&frame(&last, max_rows.unwrap_or(screen.room(&last)), confidence), true)?
+            screen.draw(&frame(&last, max_rows.unwrap_or(screen.room(&last)), until, confidence), true)?
         }
         (Format::Table, None) => {
-            let table = frame(&last, max_rows.unwrap_or(usize::MAX), confidence).join("\n");
+            let table = frame(&last, max_rows.unwrap_or(usize::MAX), until, confidence).join("\n");
             unless_unread(stdout().write_all(format!("{table}\n").as_bytes()))?
         }
-        (Format::Csv, None) if last.state != State::Cancelled => unless_unread(write_csv(&last))?,
+        (Format::Csv, None) if last.state != State::Cancelled => {
+            unless_unread(write_csv(&last, until.is_some()))?
+        }
         _ => {}
     }
     if last.state == State::Cancelled { Err(cancelled()) } else { Ok(()) }
@@ -139,18 +141,19 @@ fn is_unread(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::BrokenPipe
 }
 
-/// An estimated column is followed by its bounds. What a file cannot say goes to the standard error.
-fn write_csv(update: &Update) -> io::Result<()> {
+/// An estimated column is followed by its bounds. If the query `may_stop`, that is so even when it has ended exact. What a file cannot say goes to the standard error.
+fn write_csv(update: &Update, may_stop: bool) -> io::Result<()> {
     let mut out = BufWriter::new(stdout().lock());
     let mut write = |fields: Vec<Option<String>>| {
         out.write_all(&ballpark_server::csv_line(
             fields.iter().map(|field| field.as_deref().map(str::as_bytes)),
         ))
     };
+    let has_bounds = |at: usize| may_stop && update.estimated.get(at) == Some(&true);
     let mut names = Vec::new();
     for (at, column) in update.columns.iter().enumerate() {
         names.push(Some(column.name.clone()));
-        if update.rows.first().is_some_and(|row| matches!(row[at], Cell::Estimate { .. })) {
+        if has_bounds(at) {
             let own = update.columns.iter().map(|it| it.name.as_str());
             names.extend(ballpark_server::names_of_bounds(&column.name, own).map(Some));
         }
@@ -159,23 +162,26 @@ fn write_csv(update: &Update) -> io::Result<()> {
         write(names)?;
     }
     for row in &update.rows {
-        write(Vec::from_iter(row.iter().flat_map(|cell| match cell {
-            Cell::Plain(Value::Null) => vec![None],
-            Cell::Plain(Value::String(text)) => vec![Some(text.clone())],
-            Cell::Plain(value) => vec![Some(value.to_string())],
-            Cell::Estimate { value, low, high } => {
-                [value, low, high].map(|part| part.map(|part| part.to_string())).into()
-            }
+        write(Vec::from_iter(row.iter().enumerate().flat_map(|(at, cell)| {
+            let text = match cell {
+                Cell::Plain(Value::Null) => None,
+                Cell::Plain(Value::String(text)) => Some(text.clone()),
+                Cell::Plain(value) => Some(value.to_string()),
+                Cell::Estimate { value, low, high } => {
+                    return [value, low, high].map(|part| part.map(|part| part.to_string())).into();
+                }
+            };
+            vec![text; if has_bounds(at) { 3 } else { 1 }]
         })))?;
     }
     if let Some(notice) = &update.notice {
         eprintln!("{}", super::printable_lines(notice));
     }
     if update.state == State::Stopped {
-        eprintln!("This is an estimate, of {} of the {} groups seen.", update.rows.len(), update.groups);
-        if let Some(notice) = &update.notice {
-            eprintln!("{}", super::table::printable_lines(notice));
-        }
+        let (shown, seen) = (update.rows.len(), update.groups);
+        eprintln!(
+            "This is an estimate, of {shown} of the {seen} groups seen. Groups that the sample has not met are missing."
+        );
     }
     out.flush()
 }

@@ -1,5 +1,6 @@
 //! An update as a person sees it: a table, a bar for each input, and a line that says how far to trust it.
 
+use ballpark_finalize::Until;
 use console::{Alignment, Style, Term, measure_text_width, pad_str, style, truncate_str};
 use serde_json::Value;
 
@@ -43,7 +44,7 @@ impl Screen {
     }
 }
 
-pub fn frame(update: &Update, room: usize, confidence: f64) -> Vec<String> {
+pub fn frame(update: &Update, room: usize, until: Option<Until>, confidence: f64) -> Vec<String> {
     let rows = &update.rows[..update.rows.len().min(room)];
     let columns = update.columns.iter().enumerate();
     let columns = columns.map(|(at, column)| {
@@ -71,18 +72,20 @@ pub fn frame(update: &Update, room: usize, confidence: f64) -> Vec<String> {
     }));
     lines.extend(update.notice.iter().flat_map(|notice| notice.lines()).map(printable));
     if !update.columns.is_empty() {
-        lines.push(verdict(update, total, confidence));
+        lines.push(verdict(update, total, until, confidence));
     }
     lines
 }
 
-fn verdict(update: &Update, rows: usize, confidence: f64) -> String {
-    let bounds = match update.relative_error {
-        Some(error) => {
-            let (error, level) = ((error * 1e4).ceil() / 100.0, digits::plain(confidence * 100.0));
-            format!("largest groups within ±{error:.2}%, at {level}% confidence")
+fn verdict(update: &Update, rows: usize, until: Option<Until>, confidence: f64) -> String {
+    let level = digits::plain(confidence * 100.0);
+    let rule = until.filter(|_| update.state == State::Stopped).and_then(Until::unless_a_share);
+    let bounds = match (rule, update.relative_error) {
+        (Some(rule), _) => format!("largest groups {rule}, at {level}% confidence"),
+        (None, Some(error)) => {
+            format!("largest groups within ±{:.2}%, at {level}% confidence", (error * 1e4).ceil() / 100.0)
         }
-        None => "not enough data for bounds yet".into(),
+        (None, None) => "not enough data for bounds yet".into(),
     };
     let (word, colour, detail) = match update.state {
         State::Exact => (

@@ -16,6 +16,9 @@ pub struct Update {
     pub inputs: Vec<(String, f64)>,
     pub unreachable: Vec<u32>,
     pub columns: Vec<Column>,
+    /// For each column, whether it has bounds until it is exact.
+    #[serde(default)]
+    pub estimated: Vec<bool>,
     /// For each column, whether it has no bounds and yet may change until it is exact. Empty if none does.
     #[serde(default)]
     pub provisional: Vec<bool>,
