@@ -54,7 +54,7 @@ export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}
  * A query's updates, resumed if the connection breaks or falls silent. Meanwhile the last one is repeated with
  * `disconnected` set. Aborting `signal` cancels it. Given its `last` update, a query that has ended carries on.
  *
- * Each says in `judged` which groups and columns were being asked about when its rows came, in `askedAt` which moment of the tables
+ * Each says in `judged` which target, groups and columns were being asked about when its rows came, in `askedAt` which moment of the tables
  * it is of, and in `isCarriedOn` whether that is the moment of a run that had ended.
  *
  * A change is never resumed. Closing its connection would leave open whether it was committed, so its cancel is a
@@ -96,7 +96,7 @@ export async function* updates(query, signal, last) {
         const isReplay = update.resume === resume && !update.rows.length && update.state !== 'exact';
         last = isReplay
           ? { ...last, state: update.state, unreachable: update.unreachable }
-          : { ...update, ...moment, judged: { largest: query.largest, share: query.share, columns: query.columns, focus: query.focus } };
+          : { ...update, ...moment, judged: { until: query.until, largest: query.largest, share: query.share, columns: query.columns, focus: query.focus } };
         [heardAt, patience] = [Date.now(), isReplay ? patience : SILENCE_MS];
         yield last;
         if (isFinal(update)) return;

@@ -23,6 +23,8 @@ import { announce, drawVerdict } from './verdict.js';
 const STATUS_MS = 4000;
 /** And a first line within this. */
 const FIRST_LINE_MS = 2000;
+/** The most values that a focus may name. */
+const MOST_FOCUSED = 64;
 
 const editor = new Editor();
 const grid = new Grid(redraw);
@@ -51,7 +53,8 @@ function redraw() {
     byId('unfocus').hidden = !(isInexact && query.focus);
     byId('seek').hidden = !missing;
     if (missing) byId('seek').textContent = visible(`Read on for ${missing.column} ${missing.values}`);
-    const asChart = byId('as-chart').checked;
+    // The outcome of a change is a line of text.
+    const asChart = byId('as-chart').checked && !(hasTable && api.mayBeChange(query.sql, trail.last));
     [byId('grid').hidden, byId('chart').hidden] = [asChart, !asChart];
     if (running?.signal.aborted) announce('thin', 'Cancelling', 'unless the change is being committed');
     else if (trail?.last) drawVerdict(trail, query);
@@ -164,6 +167,12 @@ async function focus(group) {
   }
 }
 
+/** A small group is sent only while it is named, so those that were sought before stay named. */
+function besideFocus({ column, values }) {
+  const earlier = query.focus?.column === column ? query.focus.values : [];
+  return { column, values: [...new Set([...earlier, ...values])].slice(-MOST_FOCUSED) };
+}
+
 async function unfocus() {
   query.focus = undefined;
   // The bounds that are shown are the focused group's, so a query that has stopped is judged afresh.
@@ -252,6 +261,7 @@ function showPage(name) {
 async function share() {
   const link = { sql: editor.text, until: byId('until').value, largest: byId('largest').value };
   if (byId('width').value) link.width = byId('width').value;
+  if (byId('deciding').value) link.columns = byId('deciding').value;
   history.replaceState(null, '', `#${new URLSearchParams(link)}`);
   expireLink();
   toast((await copy(location.href)) ? 'Link copied.' : 'The link is in the address bar.');
@@ -284,7 +294,7 @@ function openLink() {
   expireLink();
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.has('sql')) editor.text = link.get('sql');
-  chooseTarget(link.get('until'), link.get('largest'), link.get('width'));
+  chooseTarget(link.get('until'), link.get('largest'), link.get('width'), link.get('columns'));
   refresh();
 }
 
@@ -300,7 +310,7 @@ byId('focus').onclick = () => focus(trail.followedGroup());
 byId('unfocus').onclick = unfocus;
 // Whoever asks about nearly all the groups wants to see them.
 byId('largest').onchange = () => deciding().share && (byId('max-rows').selectedIndex = byId('max-rows').length - 1);
-byId('seek').onclick = () => focus(trail.missingGroup());
+byId('seek').onclick = () => focus(besideFocus(trail.missingGroup()));
 byId('as-chart').onchange = redraw;
 byId('copy-token').onclick = copyToken;
 byId('share').onclick = share;

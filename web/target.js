@@ -14,11 +14,11 @@ export function chosenTarget() {
   return width ? [rule, `±${width}`].filter(Boolean).join(', ') : Number(rule) || rule || undefined;
 }
 
-export function chooseTarget(until, largest, width) {
+export function chooseTarget(until, largest, width, columns) {
   const [share, groups] = [Number(until), Number(largest)];
   if (share > 0 && share < 1) choose('until', share, `± ${Number((100 * share).toPrecision(6))}%`);
   else choose('until', until === 'sign' ? until : '');
-  byId('width').value = width ?? '';
+  [byId('width').value, byId('deciding').value] = [width ?? '', columns ?? ''];
   if (Number.isSafeInteger(groups) && groups > 0) choose('largest', groups, `${groups} largest groups`);
   else if (groups > 0 && groups < 1) choose('largest', groups, `${Number((100 * groups).toPrecision(6))}% of the groups`);
   else choose('largest', largest === 'all' ? largest : 20);

@@ -79,9 +79,10 @@ export class Trail {
     return this.arranged.followed;
   }
 
-  /** The first column that tells rows apart, if there are estimates to focus. */
+  /** The column that best tells rows apart, if there are estimates to focus. */
   groupColumn() {
-    const at = this.keys.find((at) => !this.last.provisional?.[at]);
+    const values = (at) => new Set(this.last.rows.slice(0, ROWS_KEPT).map((row) => row[at])).size;
+    const [at] = this.keys.filter((at) => !this.last.provisional?.[at]).sort((a, b) => values(b) - values(a));
     return this.measures.size && at !== undefined ? { at, name: this.last.columns[at].name } : null;
   }
 

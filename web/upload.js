@@ -8,7 +8,9 @@ const nameFor = (file) =>
   file.name
     .replace(/\.[^.]*$/, '')
     .toLowerCase()
-    .replace(/[^\p{L}\p{N}]+/gu, '_');
+    .replace(/[^\p{L}\p{N}]+/gu, '_')
+    // SQL would need quotes around such a name.
+    .replace(/^(?=\p{N})/u, 't_');
 
 export function wireUpload(onUploaded) {
   const [dialog, form, outcome] = [byId('uploading'), byId('upload-form'), byId('upload-outcome')];

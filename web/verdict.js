@@ -22,13 +22,14 @@ export function announce(look, word, detail, notice, inputs = {}) {
 export function drawVerdict(trail, query) {
   const update = trail.last;
   const [look, word, ...details] = judge(update, msToExact(trail.moments), query);
+  const widening = trail.isPicked() && "sorting by an estimate has widened the rows' bounds beyond that";
   // A query carries on with the snapshot that it began with, however long it has stood still.
   const asOf =
     update.isCarriedOn && `of the data as it was at ${new Date(update.askedAt).toLocaleString()}; run it again for later changes`;
   announce(
     look,
     word,
-    [`after ${seconds(trail.moments.at(-1).ms)}`, ...details, asOf].filter(Boolean).join(' · '),
+    [`after ${seconds(trail.moments.at(-1).ms)}`, ...details, widening, asOf].filter(Boolean).join(' · '),
     trail.trouble ?? update.notice,
     update.inputs,
   );
@@ -45,17 +46,25 @@ function errorOf({ column, values }, deciding, { columns, rows }) {
   return Number.isFinite(worst) ? worst : null;
 }
 
+/** What a stop has shown of each value, if a relative error does not tell that. */
+function ruleOf(until) {
+  const spelled = (rule) =>
+    rule === 'sign' ? 'sure of their signs' : `within ${rule.startsWith('±') ? rule : `±${Number((100 * rule).toPrecision(6))}%`}`;
+  return typeof until === 'string' ? until.split(', ').map(spelled).join(' or ') : null;
+}
+
 function judge(update, msToExact, { sql }) {
-  const [{ state, rows, groups, unreachable }, { focus, largest, share, columns }] = [update, update.judged];
+  const [{ state, rows, groups, unreachable }, { until, focus, largest, share, columns }] = [update, update.judged];
   const error = focus ? errorOf(focus, columns, update) : update.relative_error;
   const bySize = { 20: 'largest groups', all: 'groups seen so far' }[largest] ?? `${largest} largest groups`;
   const byShare = share ? `closest ${share * 100}% of the ${bySize}` : bySize;
   const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : byShare;
   const inColumns = columns.length ? visible(` in ${columns.join(', ')}`) : '';
-  const bounds =
-    error === null
-      ? `no bounds on ${focus ? '' : 'the '}${groupsJudged}`
-      : `${groupsJudged} within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%${inColumns}, at 95% confidence`;
+  const rule = state === 'stopped' && ruleOf(until);
+  const closeness = rule || (error !== null && `within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%`);
+  const bounds = closeness
+    ? `${groupsJudged} ${closeness}${inColumns}, at 95% confidence`
+    : `no bounds on ${focus ? '' : 'the '}${groupsJudged}`;
   const shown = groups > rows.length && `${rows.length.toLocaleString('en-US')} of ${count(groups, 'group')}`;
   const left = msToExact !== null && `exact in about ${Math.ceil(msToExact / 1000)} s`;
   switch (state) {
@@ -83,7 +92,7 @@ function judge(update, msToExact, { sql }) {
     default:
       if (mayBeChange(sql, update)) return ['thin', 'Cancelled', 'nothing was changed'];
       return [
-        error === null ? 'thin' : 'estimate',
+        closeness ? 'estimate' : 'thin',
         { stopped: 'Estimate', interrupted: 'Interrupted', cancelled: 'Cancelled' }[state],
         'not exact',
         bounds,

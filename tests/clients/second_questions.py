@@ -125,6 +125,6 @@ OF_DIFFERENCES = {
         "±0.5",
     ),
     "mean_and_extremes": Question("""SELECT lane_id, COUNT(*) AS n, AVG(revenue) AS mean, MIN(revenue) AS cheapest,
-        MAX(revenue) AS dearest FROM events WHERE lane_id <= 5 GROUP BY 1"""),
+        MAX(revenue) AS dearest FROM events WHERE lane_id <= 5 GROUP BY 1""", columns=("n", "mean")),
 }
 QUESTIONS = OF_LANES | OF_SHIPMENTS | OF_DIFFERENCES

@@ -111,3 +111,34 @@ def test_a_token_in_curly_quotes_signs_in(page: Page, cluster: Cluster) -> None:
     page.get_by_label("Your token").fill(f"“{cluster.tokens['reader']}”")
     page.keyboard.press("Enter")
     expect(page.locator("#me")).to_have_text("reader")
+
+
+def test_JB03_a_stop_at_a_width_or_a_sign_says_so(page: Page) -> None:
+    page.get_by_label("A width that is close enough").fill("50")
+    stop_early(page, BY_REGION)
+    expect(page.locator("#detail")).to_contain_text("within ±5% or within ±50")
+
+
+def test_JB04_each_group_that_is_sought_stays_in_the_answer(page: Page) -> None:
+    stop_early(page, "SELECT id % 2 AS half, shop, AVG(amount) AS mean FROM sales GROUP BY 1, 2")
+    asked = []
+    page.route("**/v1/query", lambda route: (asked.append(route.request.post_data_json["focus"]), route.abort()))
+    for shop in ["-1", "-2"]:
+        page.get_by_placeholder("Find a row").fill(shop)
+        page.get_by_text(f"Read on for shop {shop}").click()
+        expect(page.locator("#cancel")).to_be_disabled()
+    assert asked[-1] == {"column": "shop", "values": ["-1", "-2"]}
+
+
+def test_JB06_the_banner_says_that_a_sort_has_widened_the_rows(page: Page) -> None:
+    stop_early(page, BY_REGION)
+    page.get_by_role("columnheader").last.click()
+    expect(page.locator("#detail")).to_contain_text("has widened the rows")
+
+
+def test_JB07_the_outcome_of_a_change_is_shown_in_place_of_a_chart(page: Page, table: str) -> None:
+    run(page, BY_REGION)
+    page.locator("#as-chart").check()
+    expect_state(page, "Exact")
+    run(page, f"CREATE VIEW {table} AS SELECT 1 AS x")
+    expect(page.get_by_role("gridcell")).to_have_text([f"created {table}"])
