@@ -218,7 +218,6 @@ def answer(cluster, sql, **options):
         return cluster.sql(sql, **options)
 
 
-@pytest.mark.xfail(reason="JO01")
 def test_JO01_the_version_before_a_restore_is_copied_again_after_a_disk_is_lost(up):
     cluster = up("--workers 2 --copies 2 --partitions 2")
     cluster.load("t", "SELECT i AS id FROM range(1000) r(i)")
@@ -246,7 +245,6 @@ def test_JO02_a_restore_keeps_the_keys_that_had_been_deleted_by_its_version(up):
     assert cluster.sql("SELECT id FROM t") == [[1]]
 
 
-@pytest.mark.xfail(reason="JO03")
 def test_JO03_retiring_workers_that_are_paused_do_not_leave_with_the_last_copies_of_a_dropped_table(up):
     history = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--versions-seconds=86400"
     cluster, old = (
@@ -278,7 +276,6 @@ def test_JO03_retiring_workers_that_are_paused_do_not_leave_with_the_last_copies
     cluster.check("SELECT COUNT(*), SUM(id) FROM t")
 
 
-@pytest.mark.xfail(reason="JO04")
 def test_JO04_a_table_that_is_restored_under_a_used_name_gets_no_new_reader(up, tmp_path):
     cluster = up(SMALL)
     for table, readers in ("payroll", "hr"), ("minutes", "board"):
@@ -292,7 +289,6 @@ def test_JO04_a_table_that_is_restored_under_a_used_name_gets_no_new_reader(up, 
     assert not can_read(cluster, "scratch", issue(cluster, "bob", "hr"))
 
 
-@pytest.mark.xfail(reason="JO05")
 def test_JO05_a_restore_under_another_name_does_not_open_a_table_that_has_since_been_closed(up, tmp_path):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE customers AS SELECT 1 AS secret")
@@ -303,7 +299,6 @@ def test_JO05_a_restore_under_another_name_does_not_open_a_table_that_has_since_
     assert not can_read(cluster, "customers_on_monday", issue(cluster, "bob"))
 
 
-@pytest.mark.xfail(reason="JO06")
 def test_JO06_a_restore_of_another_table_is_not_taken_for_the_rest_of_one_that_was_broken_off(up, tmp_path):
     cluster = up(SMALL)
     for table in "lanes", "payroll":
@@ -316,7 +311,6 @@ def test_JO06_a_restore_of_another_table_is_not_taken_for_the_rest_of_one_that_w
     assert not can_read(cluster, "scratch", issue(cluster, "bob"))
 
 
-@pytest.mark.xfail(reason="JO07")
 def test_JO07_a_restore_does_not_open_a_schema_that_the_new_cluster_has_closed(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     for each in cluster, other:
@@ -330,7 +324,6 @@ def test_JO07_a_restore_does_not_open_a_schema_that_the_new_cluster_has_closed(u
     assert not can_read(other, "hr.pay", issue(other, "bob"))
 
 
-@pytest.mark.xfail(reason="JO08")
 def test_JO08_a_removal_that_timed_out_takes_no_file_of_a_later_version(up, store):
     cluster, variables = up(SMALL), {**store.variables, "AWS_TIMEOUT": "2s"}
     cluster.load("t", "SELECT i AS id FROM range(1000) r(i)")
@@ -349,7 +342,6 @@ def test_JO08_a_removal_that_timed_out_takes_no_file_of_a_later_version(up, stor
     cluster.run("restore", "s3://lake/backup", "t", "--as", "restored", env=variables)
 
 
-@pytest.mark.xfail(reason="JO09")
 def test_JO09_a_backup_is_restored_whatever_the_quota_for_private_tables(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     cluster.sql("CREATE TABLE private.notes AS SELECT 1 AS id")
@@ -361,7 +353,6 @@ def test_JO09_a_backup_is_restored_whatever_the_quota_for_private_tables(up, tmp
     assert other.sql("SELECT * FROM private.notes, quotes") == [[1, 2]]
 
 
-@pytest.mark.xfail(reason="JO10")
 def test_JO10_a_restore_that_was_broken_off_is_finished_by_the_same_command_after_the_next_backup(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     for table in "credits", "debits":
@@ -398,7 +389,6 @@ def test_JO11_a_restore_that_is_given_up_leaves_no_deleted_keys_for_the_next_tab
         assert other.sql("SELECT id FROM t ORDER BY id") == [[1], [2]]
 
 
-@pytest.mark.xfail(reason="JO12")
 def test_JO12_one_backup_by_a_clock_that_is_behind_does_not_get_the_earlier_versions_pruned(up, tmp_path):
     cluster, (variables, switch) = up(SMALL), fault("CLOCK_BEHIND", tmp_path)
     for table in "customers", "lanes":
@@ -413,7 +403,6 @@ def test_JO12_one_backup_by_a_clock_that_is_behind_does_not_get_the_earlier_vers
     cluster.run("restore", tmp_path / "backup", "customers", "--version", version)
 
 
-@pytest.mark.xfail(reason="JO13")
 def test_JO13_a_table_that_is_dropped_while_a_clock_is_behind_can_be_brought_back(up, tmp_path):
     cluster, (variables, switch) = up(SMALL), fault("CLOCK_BEHIND", tmp_path)
     restart(cluster, "coordinator-0", variables)
@@ -427,7 +416,6 @@ def test_JO13_a_table_that_is_dropped_while_a_clock_is_behind_can_be_brought_bac
     cluster.sql("UNDROP TABLE customers")
 
 
-@pytest.mark.xfail(reason="JO14")
 def test_JO14_a_load_outlives_one_of_two_zones_though_the_other_was_slow(up, tmp_path):
     cluster, (variables, switch) = up("--workers 4 --zones 2 --copies 2 --partitions 2"), fault("SLOW_MIRROR", tmp_path)
     lost, slow = zones_of(cluster)
@@ -451,7 +439,6 @@ def test_JO14_a_load_outlives_one_of_two_zones_though_the_other_was_slow(up, tmp
     assert {id for [id] in eventually(lambda: answer(cluster, "SELECT id FROM t"))} >= {0, *acknowledged}
 
 
-@pytest.mark.xfail(reason="JO15")
 def test_JO15_earlier_versions_are_spread_over_the_zones_like_any_rows(up):
     cluster = up("--workers 6 --zones 2 --copies 2 --partitions 2")
     lost, away = zones_of(cluster)
@@ -476,7 +463,6 @@ def test_JO15_earlier_versions_are_spread_over_the_zones_like_any_rows(up):
     cluster.check("SELECT COUNT(*), SUM(id) FROM t")
 
 
-@pytest.mark.xfail(reason="JO16")
 def test_JO16_a_restore_of_a_named_version_never_brings_a_later_one(up, store):
     cluster, place = up(SMALL), "s3://lake/backup"
     cluster.sql("CREATE TABLE t AS SELECT 0 AS n")
@@ -527,7 +513,6 @@ def test_JO18_segments_are_split_after_a_growth_though_a_projections_partner_kee
         updating.join()
 
 
-@pytest.mark.xfail(reason="JO19")
 @pytest.mark.parametrize("how", ["by_name", "closed_by_default"])
 def test_JO19_a_schema_that_was_closed_is_restored_closed(up, tmp_path, how):
     cluster, other = up(SMALL), up(SMALL)
@@ -546,7 +531,6 @@ def test_JO19_a_schema_that_was_closed_is_restored_closed(up, tmp_path, how):
     assert not can_read(other, "hr.bonus", issue(other, "bob", "analysts"))
 
 
-@pytest.mark.xfail(reason="JO20")
 def test_JO20_a_restore_does_not_bring_back_the_retention_of_a_table_that_was_replaced(up):
     cluster = up(SMALL)
     cluster.load("visits", "SELECT DATE '2026-01-01' + i::INTEGER AS day FROM range(100) r(i)", "--time-column day")
@@ -563,7 +547,6 @@ def test_JO20_a_restore_does_not_bring_back_the_retention_of_a_table_that_was_re
     cluster.check("SELECT COUNT(*) FROM visits")
 
 
-@pytest.mark.xfail(reason="JO21")
 def test_JO21_a_load_counts_once_after_its_undo_has_been_taken_back(up):
     cluster = up(SMALL)
     cluster.load("t", "SELECT 1 AS id")

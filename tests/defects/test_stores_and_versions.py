@@ -205,7 +205,6 @@ def load_noise(cluster, rows):
 # Restoring from a backup
 
 
-@pytest.mark.xfail(reason="JP01")
 def test_JP01_a_table_that_is_restored_under_another_name_is_as_closed_as_its_original(up):
     cluster = up(SMALL)
     reader, place = cluster.issue("rea"), cluster.folder / "backup"
@@ -219,7 +218,6 @@ def test_JP01_a_table_that_is_restored_under_another_name_is_as_closed_as_its_or
         assert rows_unless_refused(cluster, f"SELECT pay FROM {table}_on_monday", token=reader) is None, table
 
 
-@pytest.mark.xfail(reason="JP02")
 def test_JP02_a_table_that_is_restored_as_private_is_private(up):
     cluster = up(SMALL)
     reader, place = cluster.issue("rea"), cluster.folder / "backup"
@@ -236,7 +234,6 @@ def test_JP02_a_table_that_is_restored_as_private_is_private(up):
 # Earlier versions
 
 
-@pytest.mark.xfail(reason="JP03")
 def test_JP03_an_earlier_version_of_a_name_that_was_swapped_in_is_not_another_tables(up):
     cluster = up(SMALL)
     for table, is_built_by_then in [("control", False), ("rates", True)]:
@@ -271,7 +268,6 @@ def test_JP04_a_key_that_was_deleted_before_its_row_came_stays_deleted_after_a_r
         assert cluster.sql(f"SELECT id FROM {table}") == [[1]], table
 
 
-@pytest.mark.xfail(reason="JP05")
 def test_JP05_a_restore_does_not_bring_back_a_retention_that_was_ended(up):
     cluster = up(SMALL)
     for table, is_replaced in [("control", False), ("events", True)]:
@@ -287,7 +283,7 @@ def test_JP05_a_restore_does_not_bring_back_a_retention_that_was_ended(up):
         assert cluster.sql(count) == [[60]], cluster.sql(f"DESCRIBE {table}")
 
 
-@pytest.mark.xfail(reason="JP06")
+@pytest.mark.slow
 def test_JP06_a_time_from_the_history_names_its_version_in_any_time_zone(up):
     cluster = up(SMALL)
     url = urlparse(cluster.urls[0])
@@ -334,7 +330,6 @@ def back_up_and_drop(cluster, store, place):
     return json.loads(store.objects[f"{place}/backup.json"])["snapshot"]
 
 
-@pytest.mark.xfail(reason="JP08")
 def test_JP08_one_404_for_a_listed_version_does_not_cost_it_its_files(up, store):
     cluster = up(SMALL)
     for place, reply in [("control", (502, b"Bad Gateway", {})), ("nightly", (404, b"404 page not found", {}))]:
@@ -350,7 +345,6 @@ def test_JP08_one_404_for_a_listed_version_does_not_cost_it_its_files(up, store)
         store.succeeds(cluster, "restore", f"s3://vault/{place}", "customers", "--version", number)
 
 
-@pytest.mark.xfail(reason="JP09")
 def test_JP09_a_listing_that_lags_does_not_cost_the_last_version_its_files(up, store):
     cluster = up(SMALL)
     for place, lag in [("control", 0), ("nightly", 5)]:
@@ -365,7 +359,6 @@ def test_JP09_a_listing_that_lags_does_not_cost_the_last_version_its_files(up, s
 # Requests to a store
 
 
-@pytest.mark.xfail(reason="JP10")
 def test_JP10_a_folder_that_was_copied_to_a_bucket_takes_the_next_backup(up, store):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
