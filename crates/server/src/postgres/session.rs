@@ -168,6 +168,8 @@ impl Session {
     }
 
     async fn commit(&mut self, caller: &Caller, cancellation: &Cancellation) -> Result<()> {
+        let temporary_tables =
+            if self.has_changes() { self.count_newest_temporary_tables().await? } else { 0 };
         // Whatever becomes of the commit, no rollback is to claim that it has undone these changes.
         let draft = std::mem::take(&mut self.transaction.draft);
         if draft.is_empty() {
@@ -177,9 +179,8 @@ impl Session {
         self.transaction.is_begun = false;
         let mut audit = self.gateway.audit(caller, "commit", &draft.names().join(", "));
         audit.unfinished = Some(cancellation.clone());
-        let temporary_tables = self.count_temporary_tables();
         let outcome = audit.of(self.gateway.coordinator.commit_draft(&draft, caller, cancellation)).await;
-        self.note_temporary_tables(temporary_tables);
+        self.note_temporary_tables(temporary_tables, outcome.is_ok());
         outcome.or_else(|error| self.roll_back().and(Err(error)))
     }
 
@@ -188,10 +189,19 @@ impl Session {
         self.temporary.get().map_or(0, |schema| known.tables_in(&schema.name).count())
     }
 
-    /// After a change, which found so many. If some had been lost by then, no later table makes up for them.
-    fn note_temporary_tables(&mut self, before: usize) {
-        self.temporary_tables =
-            if before < self.temporary_tables { usize::MAX } else { self.count_temporary_tables() };
+    /// A coordinator that has been out of reach may not yet know that they are lost.
+    async fn count_newest_temporary_tables(&self) -> Result<usize> {
+        if self.temporary_tables > 0 {
+            self.gateway.coordinator.newest_snapshot_id().await?;
+        }
+        Ok(self.count_temporary_tables())
+    }
+
+    /// After a change, which found so many. If some had been lost by then, or are gone though it failed, no later table makes up for them.
+    fn note_temporary_tables(&mut self, before: usize, has_succeeded: bool) {
+        let now = self.count_temporary_tables();
+        let are_lost = before < self.temporary_tables || !has_succeeded && now < before;
+        self.temporary_tables = if are_lost { usize::MAX } else { now };
     }
 
     fn caller(&self, next: Next) -> Result<Caller> {
@@ -444,7 +454,7 @@ impl Session {
         cancellation: &Cancellation,
         caller: Caller,
     ) -> Result<Whole> {
-        let temporary_tables = self.count_temporary_tables();
+        let temporary_tables = self.count_newest_temporary_tables().await?;
         let Self { gateway, settings, transaction, liveness, changer, .. } = self;
         check_length(sql).and(transaction.require_changeable(settings, next)).inspect_err(|error| {
             gateway.audit(&caller, "query", sql).refused(error);
@@ -452,7 +462,7 @@ impl Session {
         transaction.has_queried = true;
         *changer = Some(caller.clone());
         let outcome = gateway.change(sql, cancellation, &caller, liveness.clone()).await;
-        self.note_temporary_tables(temporary_tables);
+        self.note_temporary_tables(temporary_tables, outcome.is_ok());
         outcome.inspect(|_| self.transaction.note_change())
     }
 
