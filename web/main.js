@@ -14,7 +14,7 @@ import { Plot } from './plot.js';
 import { Saved } from './saved.js';
 import { askToSignIn, expireLink, takeFromAddress, wireSession } from './session.js';
 import { drawSidebar } from './sidebar.js';
-import { chooseTarget, chosenTarget } from './target.js';
+import { chooseTarget, chosenTarget, deciding } from './target.js';
 import { Trail } from './trail.js';
 import { wireUpload } from './upload.js';
 import { announce, drawVerdict } from './verdict.js';
@@ -68,13 +68,6 @@ function drawSource(hasTable) {
   if (byId('source').hidden) return;
   byId('source-time').textContent = trail.began.toLocaleTimeString();
   byId('source-sql').textContent = query.sql.trim();
-}
-
-/** Which groups and columns must be as close as Stop at says. */
-function deciding() {
-  const groups = byId('largest').value;
-  const columns = byId('deciding').value.split(',').map((name) => name.trim()).filter(Boolean);
-  return groups < 1 ? { largest: 'all', share: Number(groups), columns } : { largest: groups, share: undefined, columns };
 }
 
 function run() {

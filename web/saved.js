@@ -2,7 +2,7 @@
 
 import * as api from './api.js';
 import { byId, element, visible } from './dom.js';
-import { chooseTarget } from './target.js';
+import { chooseRule, chosenTarget, deciding } from './target.js';
 
 const audience = (team) => (team === 'public' ? 'everybody' : team);
 
@@ -39,7 +39,7 @@ export class Saved {
     const whose = isMine ? (audience(query.team) ?? '') : query.owner;
     const open = () => {
       [this.editor.text, this.opened] = [query.sql, query];
-      chooseTarget(query.until, query.largest ?? byId('largest').value);
+      chooseRule(query);
     };
     const remove = async () => {
       const sharing = query.team ? ` It is seen by ${audience(query.team)}.` : '';
@@ -84,8 +84,7 @@ export class Saved {
 
   async save() {
     const name = byId('query-name').value.trim();
-    const [until, team] = [Number(byId('until').value) || null, byId('team').value || null];
-    const query = { sql: this.editor.text, until, largest: byId('largest').value, team };
+    const query = { sql: this.editor.text, until: chosenTarget(), ...deciding(), team: byId('team').value || null };
     // The list on the page lacks what another tab has saved since.
     const old = (await api.saved()).find((one) => one.owner === this.me.name && one.name === name);
     if (old) {

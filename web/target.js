@@ -14,6 +14,20 @@ export function chosenTarget() {
   return width ? [rule, `±${width}`].filter(Boolean).join(', ') : Number(rule) || rule || undefined;
 }
 
+/** Which groups and columns must be that close. */
+export function deciding() {
+  const groups = byId('largest').value;
+  const columns = byId('deciding').value.split(',').map((name) => name.trim()).filter(Boolean);
+  return groups < 1 ? { largest: 'all', share: Number(groups), columns } : { largest: groups, share: undefined, columns };
+}
+
+/** Takes what a request would say. */
+export function chooseRule({ until, largest, share, columns }) {
+  const rules = `${until ?? ''}`.split(', ');
+  const [width, other] = [true, false].map((is) => rules.find((rule) => rule.startsWith('±') === is));
+  chooseTarget(other, share ?? largest ?? byId('largest').value, width?.slice(1), columns?.join(', '));
+}
+
 export function chooseTarget(until, largest, width, columns) {
   const [share, groups] = [Number(until), Number(largest)];
   if (share > 0 && share < 1) choose('until', share, `± ${Number((100 * share).toPrecision(6))}%`);

@@ -231,3 +231,16 @@ def test_a_notice_is_shown_beside_estimates(page):
     stop_early(page)
     expect(page.locator(".interval")).to_have_count(3)
     expect(page.get_by_text(notice)).to_be_in_viewport()
+
+
+@pytest.mark.parametrize("until", ["sign", "0.01", ""])
+def test_JB01_a_saved_query_keeps_its_whole_rule_for_stopping(analyst, until):  # noqa: F811
+    controls = {"#until": until, "#width": "5", "#largest": "0.9", "#deciding": "mean, n"}
+    for control, value in controls.items():
+        analyst.locator(control).evaluate("(it, value) => (it.value = value)", value)
+    save(analyst, "rule", "SELECT 1")
+    expect(analyst.locator("#saved")).to_contain_text("rule")
+    analyst.reload()
+    analyst.locator("#saved").get_by_role("button", name="rule").first.click()
+    for control, value in controls.items():
+        expect(analyst.locator(control)).to_have_value(value)

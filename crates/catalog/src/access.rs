@@ -71,11 +71,13 @@ pub struct SavedQuery {
     pub until: Option<f64>,
     /// How many groups `until` is about: a number, or `all`.
     pub largest: Option<String>,
+    /// The rest of its rule for stopping, as one line of JSON.
+    pub rule: Option<String>,
     /// The group that sees it too.
     pub team: Option<String>,
 }
 
-/// Catalogs and backups have no field for `largest`, so it is a comment after the SQL, as a view's origin is. The comment is
+/// Catalogs and backups have no field for `largest` and `rule`, so they are a comment after the SQL, as a view's origin is. The comment is
 /// written even if it is blank, so that none of the user's own is taken for it.
 #[derive(Serialize, Deserialize)]
 struct StoredQuery {
@@ -87,16 +89,18 @@ struct StoredQuery {
 }
 
 impl From<SavedQuery> for StoredQuery {
-    fn from(SavedQuery { owner, name, sql, until, largest, team }: SavedQuery) -> Self {
-        Self { owner, name, sql: format!("{sql}{LARGEST}{}", largest.unwrap_or_default()), until, team }
+    fn from(SavedQuery { owner, name, sql, until, largest, rule, team }: SavedQuery) -> Self {
+        let rule = rule.map_or(String::new(), |rule| format!("\t{rule}"));
+        Self { owner, name, sql: format!("{sql}{LARGEST}{}{rule}", largest.unwrap_or_default()), until, team }
     }
 }
 
 impl From<StoredQuery> for SavedQuery {
     fn from(StoredQuery { owner, name, sql, until, team }: StoredQuery) -> Self {
         let (sql, largest) = sql.rsplit_once(LARGEST).unwrap_or((&sql, ""));
-        let largest = (!largest.is_empty()).then(|| largest.into());
-        Self { owner, name, sql: sql.into(), until, largest, team }
+        let (largest, rule) = largest.split_once('\t').unwrap_or((largest, ""));
+        let [largest, rule] = [largest, rule].map(|it| (!it.is_empty()).then(|| it.into()));
+        Self { owner, name, sql: sql.into(), until, largest, rule, team }
     }
 }
 
@@ -233,7 +237,8 @@ impl BackedUpAccess {
 
 impl SavedQuery {
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.name.len() + self.sql.len() + self.team.as_ref().map_or(0, String::len)
+        let optional = [&self.team, &self.rule].into_iter().flatten().map(String::len).sum::<usize>();
+        size_of::<Self>() + self.name.len() + self.sql.len() + optional
     }
 }
 

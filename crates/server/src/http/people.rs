@@ -11,9 +11,9 @@ use axum::{Json, Router};
 use ballpark_catalog::SavedQuery;
 use ballpark_cluster::{Caller, Role};
 use ballpark_error::{Code, Error};
-use ballpark_finalize::Largest;
+use ballpark_finalize::{Largest, Until};
 use reqwest::Url;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -145,14 +145,32 @@ async fn finish(
 }
 
 async fn saved(State(gateway): Shared, Authenticated(caller): Authenticated) -> Result<Json<Value>, Refusal> {
-    let shown = |SavedQuery { owner, name, sql, until, largest, team }| json!({ "owner": owner, "name": name, "sql": sql, "until": until, "largest": largest, "team": team });
+    let shown = |SavedQuery { owner, name, sql, until, largest, rule, team }| {
+        let rule: Rule = rule.and_then(|it: String| serde_json::from_str(&it).ok()).unwrap_or_default();
+        let until = rule.until.or(until.map(Until::from));
+        let mut shown = json!({ "owner": owner, "name": name, "sql": sql, "until": until, "largest": largest, "team": team });
+        if rule.share.is_some() || !rule.columns.is_empty() {
+            (shown["share"], shown["columns"]) = (json!(rule.share), json!(rule.columns));
+        }
+        shown
+    };
     Ok(Json(gateway.coordinator.saved_queries(&caller).await?.into_iter().map(shown).collect()))
+}
+
+/// As in a query's request.
+#[derive(Default, Serialize, Deserialize)]
+struct Rule {
+    until: Option<Until>,
+    share: Option<f64>,
+    #[serde(default)]
+    columns: Vec<String>,
 }
 
 #[derive(Deserialize)]
 struct Save {
     sql: String,
-    until: Option<f64>,
+    #[serde(flatten)]
+    rule: Rule,
     largest: Option<Largest>,
     team: Option<String>,
     /// With `false`, a name that is in use is refused.
@@ -166,10 +184,16 @@ async fn save(
     body: Bytes,
 ) -> Result<Json<Value>, Refusal> {
     let advice = r#"send {"sql": "SELECT ...", "until": 0.01, "largest": 100, "team": "pricing"}, of which only sql is needed"#;
-    let Save { sql, until, largest, team, replace } = serde_json::from_slice(&body)
+    let Save { sql, rule, largest, team, replace } = serde_json::from_slice(&body)
         .map_err(|error| Error::user(Code::BadRequest, format!("{error}; {advice}")))?;
     let largest = largest.map(String::from);
-    let query = SavedQuery { owner: caller.name.clone(), name: name.clone(), sql, until, largest, team };
+    // A plain share has a field of its own.
+    let until = json!(rule.until).as_f64();
+    let has_more =
+        until.is_none() && rule.until.is_some() || rule.share.is_some() || !rule.columns.is_empty();
+    let rule = has_more.then(|| json!(rule).to_string());
+    let query =
+        SavedQuery { owner: caller.name.clone(), name: name.clone(), sql, until, largest, rule, team };
     gateway
         .audit(&caller, "save", &name)
         .of(gateway.coordinator.save_query(query, replace.unwrap_or(true), &caller))
