@@ -1,6 +1,6 @@
 # Instants left without their zone
 
-JC02, JC24, KB13 and W11. Found by model testers of the clients.
+JC02, JC24, KB13, W11, and half of EC06. Found by model testers of the clients.
 
 **How it showed.** node-postgres outside UTC read each instant hours off, and so did Ibis, and DuckDB from an export. A table that was loaded from one of Python's frames had other days outside
 UTC. JDBC outside UTC read an earlier release's instants hours off.

@@ -11,5 +11,6 @@ JU04. Found by a model that tried the product as a new user.
 column's type was guessed, so both hold for declared columns too. What is computed from a row, such as `fee * 1.1`, is still rounded, as the manual says.
 
 **Test.** `JU04` in `tests/defects/test_first_week.py`, and `test_clauses.py`. A case of `sql/types.sql` stored 1.50 as a text and 2.5 as an integer, and now casts the one and has a whole other.
+One in `test_session_zone.py` now casts the instant that it stores as a text.
 
 **Cost.** A program that counts on either must cast or round.

@@ -16,5 +16,6 @@ Found by models that tried both as a new user would.
 | JU09 | "Did you mean Bid2027?" was just what had been typed. | The hint had no quotes. | It is spelled as SQL. |
 
 **Tests.** Those ids, in `tests/clients/test_console_claims.py`, `test_console_session.py` and `tests/defects/test_first_week.py`. JB08 is a part of JB04's test, and JB09 has none.
+A test in `test_terminal.py` knew an exact answer by its lack of bounds, and now does by their being equal.
 
 **Cost.** None. A saved query that has only a share and `largest` is stored as it was.

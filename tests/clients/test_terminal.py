@@ -91,8 +91,12 @@ def test_pipes_get_plain_text(cluster, reference):
 
 def test_a_flag_or_a_command_says_how_many_groups_must_be_close(cluster):
     ask = ["query", "--format", "csv", "--until", "1%"]
-    assert "mean_low" in cluster.run(*ask, "--largest", "1", LOPSIDED)
-    assert "mean_low" not in cluster.run(*ask, "--largest", "1", input=f"\\largest all\n{LOPSIDED}")
+
+    def is_exact(text):
+        return all(row["mean_low"] == row["mean_high"] for row in csv.DictReader(text.splitlines()))
+
+    assert not is_exact(cluster.run(*ask, "--largest", "1", LOPSIDED))
+    assert is_exact(cluster.run(*ask, "--largest", "1", input=f"\\largest all\n{LOPSIDED}"))
 
 
 def test_several_files_are_one_load(cluster, tmp_path):

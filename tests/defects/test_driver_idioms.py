@@ -249,7 +249,6 @@ def test_a_fetch_or_a_tuple_takes_parameters(cluster, db, rest):
     assert sorted(db.execute(sql, values)) == sorted(cluster.duckdb.execute(sql % values).fetchall())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="EC06: in UTC a stored instant is sent with no zone")
 def test_EC06_a_parameter_beside_a_stored_instant_is_asked_for_as_one(db):
     db.execute("CREATE TABLE seen (t TIMESTAMPTZ)")
     db.pgconn.prepare(b"since", b"SELECT COUNT(*) FROM seen WHERE t > $1")

@@ -161,7 +161,7 @@ def test_a_change_stores_and_deletes_by_that_zone(cluster):
             "CREATE TABLE kept (id BIGINT, t TIMESTAMPTZ, wall TIMESTAMP, s TEXT)",
             "INSERT INTO kept VALUES (-1, '2026-07-01 12:00', TIMESTAMPTZ '2026-07-01 12:00:00+02', NULL)",
             "INSERT INTO kept VALUES (-2, '2026-07-01 12:00:00+02', '2026-07-01', ''), (-3, DATE '2026-07-01', NULL, '')",
-            "INSERT INTO kept SELECT id, wall, t, t FROM e",
+            "INSERT INTO kept SELECT id, wall, t, t::TEXT FROM e",
             "INSERT INTO kept (t) SELECT d FROM e UNION ALL SELECT t FROM e",
             "INSERT INTO kept (wall) SELECT NULL UNION ALL SELECT t FROM e",
             "UPDATE kept SET t = wall, wall = t + INTERVAL 1 DAY WHERE hour(t) = 23",
