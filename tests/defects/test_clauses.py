@@ -10,7 +10,7 @@ from harness import Refused
 from test_picked_rows import connect
 
 sys.path.insert(0, str(Path("python").resolve()))
-import ballpark  # noqa: E402
+import ballpark
 
 
 @pytest.fixture(scope="module")

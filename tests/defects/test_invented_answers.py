@@ -4,7 +4,6 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import harness
-import pytest
 
 SHUFFLED = ["cached_lookups", "gathered_lookups", "partitioned_lookups", "joined_columns"]
 
