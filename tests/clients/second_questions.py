@@ -124,7 +124,10 @@ OF_DIFFERENCES = {
         FROM events JOIN quotes USING (quote_id) WHERE carrier_id IN (1, 2)""",
         "±0.5",
     ),
-    "mean_and_extremes": Question("""SELECT lane_id, COUNT(*) AS n, AVG(revenue) AS mean, MIN(revenue) AS cheapest,
-        MAX(revenue) AS dearest FROM events WHERE lane_id <= 5 GROUP BY 1""", columns=("n", "mean")),
+    "mean_and_extremes": Question(
+        """SELECT lane_id, COUNT(*) AS n, AVG(revenue) AS mean, MIN(revenue) AS cheapest,
+        MAX(revenue) AS dearest FROM events WHERE lane_id <= 5 GROUP BY 1""",
+        columns=("n", "mean"),
+    ),
 }
 QUESTIONS = OF_LANES | OF_SHIPMENTS | OF_DIFFERENCES

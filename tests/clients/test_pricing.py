@@ -63,7 +63,9 @@ def test_a_notebook_marks_a_provisional_column(cluster: Cluster) -> None:
 
 
 def test_the_terminal_marks_a_provisional_column(cluster: Cluster) -> None:
-    early = cluster.run("query", SCORECARD, "--until", "5%", "--columns", "mean", "--max-step", "0.1", "--format", "table")
+    early = cluster.run(
+        "query", SCORECARD, "--until", "5%", "--columns", "mean", "--max-step", "0.1", "--format", "table"
+    )
     assert "last (so far)" in early and "may yet change: last" in early
     assert "so far" not in cluster.run("query", SCORECARD, "--format", "table")
 

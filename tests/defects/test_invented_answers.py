@@ -4,6 +4,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import harness
+import pytest
 
 SHUFFLED = ["cached_lookups", "gathered_lookups", "partitioned_lookups", "joined_columns"]
 
@@ -128,6 +129,7 @@ def test_JR06_a_drill_into_the_groups_that_an_estimate_picked_covers_on_a_dealt_
         )
 
 
+@pytest.mark.slow
 def test_JR07_the_unluckiest_groups_of_one_deal_cover_over_new_seeds(up):
     cluster = up("--workers 2 --partitions 4 --layout fixed")
     values = ", ".join(f"{draw(2 + at, 1000)} AS {name}" for at, name in enumerate("wxyz"))

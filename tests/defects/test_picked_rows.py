@@ -250,9 +250,7 @@ def test_CH02_the_greatest_by_a_coarser_key_of_the_same_name_covers(like_lanes):
 def test_rows_that_a_provisional_column_picks_cover(like_lanes):
     """A lane has about one dear row in a sample, so those that are seen to have any have too many."""
     dear = "SUM(CASE WHEN price > 529.7 THEN 20 ELSE 1 END)"
-    lanes = (
-        f"SELECT lane, {dear} AS v, ANY_VALUE(IF(price > 529.7, 'dear', 'fair')) AS kind FROM t GROUP BY 1"
-    )
+    lanes = f"SELECT lane, {dear} AS v, ANY_VALUE(IF(price > 529.7, 'dear', 'fair')) AS kind FROM t GROUP BY 1"
     sql = f"SELECT lane, v, v_low, v_high FROM ({lanes}) d WHERE kind < 'fair'"
     assert_rows_cover(like_lanes, "50%", lambda db: db.execute(sql), f"SELECT lane, v FROM ({lanes})")
 

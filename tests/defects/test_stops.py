@@ -25,7 +25,8 @@ def cluster(module_up):
 
 
 @pytest.mark.parametrize(
-    "slow", ["MAX(miles)", "MAX(seen)", "arg_max(stars, id)", "RANK() OVER (ORDER BY AVG(stars))", "MAX(MAX(miles)) OVER ()"]
+    "slow",
+    ["MAX(miles)", "MAX(seen)", "arg_max(stars, id)", "RANK() OVER (ORDER BY AVG(stars))", "MAX(MAX(miles)) OVER ()"],
 )
 def test_N08_a_stop_waits_for_each_column_unless_others_are_named(cluster, slow):
     sql = f"SELECT lane, AVG(stars) AS mean, {slow} AS slow FROM loads WHERE lane < 4 GROUP BY 1"

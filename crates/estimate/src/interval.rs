@@ -195,6 +195,13 @@ mod tests {
         assert!((at(0.03).fraction_for(at(0.9).stated, 0.03) - 0.9).abs() < 1e-6);
     }
 
+    /// The variance of 256 totals has a standard deviation of 9%.
+    #[test]
+    fn a_cell_of_a_stored_order_covers_though_its_variance_is_a_fifth_more_than_it_seems() {
+        let width = Evidence { freedom: 1e9, bound: 0.0, ..AMPLE }.half_width(for_one_order(0.95)).unwrap();
+        assert!(Normal::standard().cdf(width.stated / (1.2 * AMPLE.variance).sqrt()) >= 0.975);
+    }
+
     #[test]
     fn with_no_bound_there_is_no_interval() {
         assert_eq!(Evidence { bound: f64::INFINITY, ..AMPLE }.half_width(0.95), None);

@@ -171,6 +171,7 @@ fn laid_out(
     let with_all_tests = query.clone();
     ranges::narrow(&mut query.block, &mut scope);
     let singled_out = naming::singled_out(&with_all_tests, &scope);
+    let picked = naming::picked(&with_all_tests, &query.groups, &scope);
     let singled_out_by_groups = naming::singled_out_by_groups(&query, &scope);
     let pilot = Pilot::of(&query.block, trees, &scope)?;
     trees.iter().for_each(|tree| widen::absorb(tree, &mut query.block, &mut inputs, &mut scope));
@@ -253,7 +254,7 @@ fn laid_out(
         .collect();
     let is_unshuffled = scope.facts(chain.driver).is_unshuffled();
     let partners = trees.iter().flat_map(|tree| tree.inputs().skip(1).map(|partner| (partner, tree.root)));
-    let plan = OnlinePlan {
+    let mut plan = OnlinePlan {
         projections: substitutions.iter().map(|it| it.projection.clone()).collect(),
         absorbed: partners.chain(substitutions.iter().flat_map(Substitution::absorbed)).collect(),
         pilot,
@@ -276,6 +277,10 @@ fn laid_out(
     };
     // A count from sets is usable only once all is read, where one of a projection's shard key has true estimates.
     let cost = projection::cost(&plan) * if plan.worker_plan.counts_sets() { 4.0 } else { 1.0 };
+    // A list may have been picked from a projection's estimates. That is no reason to read the table in its place.
+    for (input, sizing) in plan.worker_plan.sizings.iter_mut().enumerate() {
+        sizing.units.are_scattered |= picked >> input & 1 == 1;
+    }
     Ok((plan, cost))
 }
 

@@ -35,17 +35,17 @@ pub fn singled_out(query: &Query, scope: &Scope) -> Inputs {
     let listed =
         listed(&exprs).into_iter().filter(|&(_, values)| values > FEW_VALUES).map(|(column, _)| column);
     let joined = joining(&exprs, scope).flat_map(Expr::column_refs);
-    told_apart_by(joined.chain(listed), scope) | picked(&exprs, &query.groups, scope)
+    told_apart_by(joined.chain(listed), scope)
 }
 
 /// The inputs whose rows an outer query can single out, by the keys of their groups.
 pub fn singled_out_by_groups(query: &Query, scope: &Scope) -> Inputs {
-    told_apart_by(query.groups.iter().flat_map(Expr::column_refs), scope)
-        | picked(&all_expressions(query), &[], scope)
+    told_apart_by(query.groups.iter().flat_map(Expr::column_refs), scope) | picked(query, &[], scope)
 }
 
 /// The projections of which a list names many values. Those that are each a group by one of these `keys` are never added up.
-fn picked(exprs: &[&Expr], keys: &[Expr], scope: &Scope) -> Inputs {
+pub fn picked(query: &Query, keys: &[Expr], scope: &Scope) -> Inputs {
+    let exprs = &all_expressions(query);
     let is_key = |column: &Column| keys.iter().any(|key| scope.uncast(key).try_as_col() == Some(column));
     let stored = |column: &Column| scope.stored(&column.clone().into());
     let listed = listed(exprs).into_iter().filter(|&(column, values)| values > FEW_PICKS && !is_key(column));
