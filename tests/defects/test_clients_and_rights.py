@@ -168,7 +168,6 @@ def test_JC07_a_revoke_on_the_deleted_keys_holds_or_is_refused(up):
         assert attempt(cluster, f"SELECT * FROM {keys}", ada) is None
 
 
-@pytest.mark.xfail(reason="JC08")
 def test_JC08_a_deleted_key_stays_deleted_after_a_delete_of_all_rows(up):
     cluster = up(ONE)
     for table, condition in [("some_rows", "WHERE id > 0"), ("all_rows", "")]:
@@ -301,7 +300,6 @@ def test_JC16_a_revoke_of_all_on_a_schema_closes_it_or_is_refused(up):
         assert is_warned or attempt(cluster, "SELECT * FROM legal.claims", ada) is None, privilege
 
 
-@pytest.mark.xfail(reason="JC17")
 def test_JC17_the_deleted_keys_of_a_private_table_keep_to_its_quota(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")

@@ -233,7 +233,6 @@ def test_JO01_the_version_before_a_restore_is_copied_again_after_a_disk_is_lost(
     cluster.check("SELECT COUNT(*), SUM(id) FROM t")
 
 
-@pytest.mark.xfail(reason="JO02")
 def test_JO02_a_restore_keeps_the_keys_that_had_been_deleted_by_its_version(up):
     cluster = up(SMALL)
     feed(cluster, "t", "1,1,u", "--primary-key=id")
@@ -379,7 +378,6 @@ def test_JO10_a_restore_that_was_broken_off_is_finished_by_the_same_command_afte
     assert other.sql("SELECT * FROM credits ORDER BY 1") == other.sql("SELECT * FROM debits ORDER BY 1")
 
 
-@pytest.mark.xfail(reason="JO11")
 def test_JO11_a_restore_that_is_given_up_leaves_no_deleted_keys_for_the_next_table_of_that_name(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     feed(cluster, "t", "1,100,u\n2,100,u", "--primary-key=id")
@@ -576,7 +574,6 @@ def test_JO21_a_load_counts_once_after_its_undo_has_been_taken_back(up):
     cluster.check("SELECT id FROM t")
 
 
-@pytest.mark.xfail(reason="JO22")
 def test_JO22_an_undo_whose_coordinator_is_killed_leaves_no_key_barred(up, tmp_path):
     cluster, (variables, switch) = up(SMALL), fault("SLOW_MIRROR", tmp_path)
     restart(cluster, "worker-0", variables)

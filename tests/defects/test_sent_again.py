@@ -38,7 +38,6 @@ def connect(cluster, zone):
     )
 
 
-@pytest.mark.xfail(reason="JK01", strict=False)
 @pytest.mark.parametrize("mistake", ["1,999,u", "1,999,d", "4,999,u", "control"])
 def test_JK01_an_undo_keeps_a_later_change_that_its_load_had_overshadowed(up, mistake):
     cluster, key = up(SMALL), 4 if mistake.startswith("4") else 1
@@ -52,7 +51,6 @@ def test_JK01_an_undo_keeps_a_later_change_that_its_load_had_overshadowed(up, mi
         assert rates(cluster) == sorted(map(list, ({1: 5, 2: 5, 3: 7} | {key: 7}).items()))
 
 
-@pytest.mark.xfail(reason="JK02", strict=False)
 @pytest.mark.parametrize("case", ["deletion_came_first", "control"])
 def test_JK02_a_restore_keeps_the_deleted_keys_of_its_version(up, case):
     cluster = up(SMALL)
@@ -152,7 +150,6 @@ def test_JK07_a_stop_waits_for_a_rank_that_it_is_told_to_judge(up, ranked):
         assert not [it for it in cells if it["high"] - it["low"] > 0.0401 * it["value"]]
 
 
-@pytest.mark.xfail(reason="JK08", strict=False)
 @pytest.mark.parametrize("later", ["8,7,d", "9,7,d"], ids=["deleted_again", "control"])
 def test_JK08_an_undo_that_is_refused_has_changed_nothing(up, later):
     cluster = up(SMALL)

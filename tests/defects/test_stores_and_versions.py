@@ -257,7 +257,6 @@ def test_JP03_an_earlier_version_of_a_name_that_was_swapped_in_is_not_another_ta
             assert cluster.sql(f"SELECT fee FROM {table}") == [[100]], table
 
 
-@pytest.mark.xfail(reason="JP04")
 def test_JP04_a_key_that_was_deleted_before_its_row_came_stays_deleted_after_a_restore(up):
     cluster = up(SMALL)
     for table, is_restored in [("control", False), ("tariffs", True)]:

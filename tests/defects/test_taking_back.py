@@ -49,7 +49,6 @@ def record(op, before, after, transaction):
     return json.dumps({"op": op, "before": before, "after": after, "source": source})
 
 
-@pytest.mark.xfail(reason="JW01")
 def test_JW01_an_undo_keeps_the_changes_that_its_load_overshadowed(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v", "1,666,1000", "3,666,1000"], *BY_VERSION, "--load-id", "wrong")
@@ -74,7 +73,6 @@ def test_JW02_a_deletion_with_a_default_for_a_placeholder_is_not_dropped(up):
     assert cluster.sql(ROWS) == [[1, "paid", 3]]
 
 
-@pytest.mark.xfail(reason="JW03")
 def test_JW03_a_restore_keeps_the_deleted_keys_of_its_version(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v,op", "9,0,5,d"], *WITH_DELETES)
@@ -85,7 +83,6 @@ def test_JW03_a_restore_keeps_the_deleted_keys_of_its_version(up):
     assert cluster.sql(ROWS) == [[1, 10, 1], [2, 20, 1]]
 
 
-@pytest.mark.xfail(reason="JW04")
 def test_JW04_an_undo_of_deletions_is_whole_or_not_at_all(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v,op", "5,666,1,c", "7,0,1000,d", "8,0,1000,d"], *WITH_DELETES, "--load-id", "wrong")
@@ -98,7 +95,6 @@ def test_JW04_an_undo_of_deletions_is_whole_or_not_at_all(up):
         assert cluster.sql(ROWS) == [[1, 10, 1], [2, 20, 1], [8, 80, 2]]
 
 
-@pytest.mark.xfail(reason="JW05")
 def test_JW05_a_sync_after_an_undo_does_not_call_a_short_table_in_step(up, tmp_path):
     cluster, source = up("--workers 2"), tmp_path / "delta"
     sync = ("sync", "t", source, "--primary-key", "id", "--follow-deletions")
@@ -132,7 +128,6 @@ def test_JW07_an_insert_that_is_sent_again_under_its_id_is_acknowledged(up):
     assert cluster.sql("SELECT COUNT(*) FROM t") == [[1]]
 
 
-@pytest.mark.xfail(reason="JW08")
 def test_JW08_a_delete_of_all_rows_keeps_the_deleted_keys(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v,op", "1,0,5,d"], *WITH_DELETES)
@@ -152,7 +147,6 @@ def test_JW09_N01_a_row_that_passes_through_an_occupied_key_loses_no_other(up):
     assert cluster.sql(ROWS) == [[1, 10]]
 
 
-@pytest.mark.xfail(reason="JW10")
 def test_JW10_an_undo_does_not_drop_a_primary_key_that_was_added_meanwhile(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("t", "SELECT i AS id, hash(i) % 1000 AS x FROM range(1000000) z(i)", "--shard-key id")
@@ -169,7 +163,6 @@ def test_JW10_an_undo_does_not_drop_a_primary_key_that_was_added_meanwhile(up):
             cluster.sql("ALTER TABLE t DROP PRIMARY KEY")
 
 
-@pytest.mark.xfail(reason="JW11")
 def test_JW11_a_delete_with_an_id_that_matches_nothing_succeeds_beside_a_projection(up):
     cluster = up("--workers 2")
     cluster.load("t", "SELECT i AS id, i % 100 AS x, i % 7 AS g FROM range(100000) z(i)", "--shard-key id")
@@ -299,7 +292,6 @@ def test_JW14_an_upsert_that_is_refused_after_an_unanswered_offer_does_not_commi
         coordinator.wait()
 
 
-@pytest.mark.xfail(reason="JW15")
 def test_JW15_N02_an_undo_of_deletions_outlives_a_crash(up):
     cluster = keyed(up, "--workers 2 --layout fixed")
 

@@ -13,10 +13,10 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Alteration, Correction, Forgetting, MaskMerge, PeopleChange, ProjectionChange, Proposal,
-    Provenance, Publication, Reckoning, Refresh, Replacement, ReplicaSet, RestoredReceipt,
-    RestoredTombstones, Retention, Revert, SchemaChange, Snapshot, Stamp, Stored, Table, TableReplacement,
-    View, Worker, Write,
+    AccessChange, Alteration, Correction, Forgetting, MaskMerge, NewTombstones, PeopleChange,
+    ProjectionChange, Proposal, Provenance, Publication, Reckoning, Refresh, Replacement, ReplicaSet,
+    RestoredReceipt, RestoredTombstones, Retention, Revert, SchemaChange, Snapshot, Stamp, Stored, Table,
+    TableReplacement, View, Worker, Write,
 };
 
 /// It is encoded by position, so a new kind goes at the end. A part of a [`Self::Together`] is followed by the next part, so no
@@ -150,8 +150,8 @@ pub enum Change {
     DropStashedHistory {
         id: u128,
     },
-    /// The changes of a transaction, which make one version. Each is checked on what those before it have made. At most
-    /// one is a [`Self::Correct`], and its `basis` is the mark that its table had before them all.
+    /// The changes of a transaction, which make one version. Each is checked on what those before it have made. A table
+    /// has at most one [`Self::Correct`], and its `basis` is the mark that its table had before them all.
     Together(Vec<Self>),
     /// Makes a table whose id is the version of an earlier entry, which was written for that alone. So one entry can make
     /// several tables, and a view can name a table's id before either is committed.
@@ -197,6 +197,13 @@ pub enum Change {
     Stamped(Stamp, Box<Self>),
     Revert(Box<Revert>),
     ForgetVersions(Forgetting),
+    CreateTombstones(Box<NewTombstones>),
+    /// Follows a [`Self::Write`] that has passed over some changes, because of the rows or tombstones that had their keys. An
+    /// undo must not take those away. It is empty if the keys were too many to record.
+    PassOver {
+        #[serde(with = "serde_bytes")]
+        keys: Vec<u8>,
+    },
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -330,6 +337,9 @@ impl Snapshot {
             Change::CreateReserved { id, table } => {
                 self.tables.insert(table.name.clone(), Arc::new(Table::new(*id, table.clone())));
             }
+            Change::CreateTombstones(new) => {
+                self.tables.insert(new.table.name.clone(), Arc::new(Table::new(new.id, new.table.clone())));
+            }
             Change::Reckon { table_id, reckoning } => {
                 self.reckonings.insert(*table_id, reckoning.clone());
             }
@@ -341,8 +351,9 @@ impl Snapshot {
             Change::DropTable { name } => drop(self.drop_table(name)),
             Change::Schema(change) => self.change_schema(change),
             Change::ReplaceTable(replacement) => self.replace_table(replacement),
-            Change::Load { table, segments, provenance, refreshes, .. } => {
+            Change::Load { table, load_id, segments, provenance, refreshes, .. } => {
                 self.append(table, self.stored(segments), provenance);
+                load_id.iter().for_each(|id| self.take_staged_tombstones(&table.name, id));
                 refreshes.iter().for_each(|refresh| self.refresh(refresh));
             }
             Change::Stamped(_, change) => self.amend(change),
@@ -376,7 +387,7 @@ impl Snapshot {
             Change::MergeMasks(merge) => self.merge_masks(merge),
             Change::Holders { changes, .. } => self.change_holders(changes),
             Change::Alter(alteration) => self.alter(alteration),
-            Change::Receipts { .. } | Change::Precedence { .. } => {}
+            Change::Receipts { .. } | Change::Precedence { .. } | Change::PassOver { .. } => {}
             Change::ProposeReplicas(set) => {
                 Arc::make_mut(&mut self.replicas).proposal =
                     Some(Proposal { version: self.version, set: set.clone() })

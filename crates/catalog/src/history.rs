@@ -396,14 +396,14 @@ impl History {
         };
         for (version, bytes) in &tail.entries {
             if *version == history.latest().version + 1 {
-                history.push(decode(bytes)?);
+                history.push(decode(bytes)?, format_of(bytes));
             }
         }
         history.forget_before(tail.oldest);
         Ok(history)
     }
 
-    fn push(&mut self, entry: Entry) {
+    fn push(&mut self, entry: Entry, format: u32) {
         let (stamp, change) = match entry.change {
             Change::Stamped(stamp, change) => (Some(stamp), *change),
             unstamped => (None, unstamped),
@@ -418,7 +418,7 @@ impl History {
         let next = Arc::new(Snapshot { version, ..Snapshot::clone(&before) });
         let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(next) };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
-        Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp);
+        Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp, format);
         if entry.change.parts().iter().any(may_end_a_table)
             || made.snapshot.tables.len() < before.tables.len()
             || made.snapshot.past.tables() < before.past.tables()
@@ -505,6 +505,11 @@ impl History {
                 revision.loaded.iter().filter_map(|&id| Some((table?.id, table?.segments.get(id)?.clone()))),
             );
             made.revisions.push(Arc::new(revision));
+        }
+        if let Change::PassOver { keys } = change
+            && let Some(write) = made.revisions.last_mut().and_then(Arc::get_mut)
+        {
+            write.passed_over = Some(keys.clone());
         }
         (made.snapshot, made.swap) = (Arc::new(snapshot), swap.or(made.swap.take()));
     }

@@ -103,7 +103,9 @@ pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary, V
 pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
-pub use tombstones::{RestoredTombstones, tombstones_name, tombstones_owner};
+pub use tombstones::{
+    NewTombstones, RestoredTombstones, tombstones_name, tombstones_owner, tombstones_staging_key,
+};
 pub use view::{Origin, View};
 pub use viewer::{Clock, Issuer, Viewer, Viewpoint};
 pub use write::{Replacement, Write};

@@ -48,6 +48,7 @@ impl Change {
             Self::Write(_)
             | Self::Correct { .. }
             | Self::RestoreTombstones { .. }
+            | Self::PassOver { .. }
             | Self::Revert(_)
             | Self::Alter(_)
             | Self::Precedence { .. }
@@ -58,6 +59,7 @@ impl Change {
             | Self::FormerReplace { .. } => MAY_FREE_SOME,
             Self::CreateTable(_)
             | Self::CreateReserved { .. }
+            | Self::CreateTombstones(_)
             | Self::ReplaceTable(_)
             | Self::CreateView { .. }
             | Self::SetPrimaryKey { .. }

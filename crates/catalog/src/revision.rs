@@ -89,6 +89,9 @@ pub struct Correction {
     pub basis: u64,
     /// Its only mark afterwards. What workers have made of its earlier rows is then of no use to them.
     pub mark: u64,
+    /// What the table was then, and must still be: a new primary key leaves the mark as it is. Only the rules need it.
+    #[serde(skip)]
+    pub examined: Option<Definition>,
     /// What it becomes.
     pub table: Definition,
     pub removed: Vec<SegmentId>,
@@ -123,6 +126,8 @@ pub struct Revision {
     pub drops_tombstones: bool,
     /// As in [`Change::Correct`].
     pub rewrite: Option<Vec<u8>>,
+    /// As in [`Change::PassOver`].
+    pub passed_over: Option<Vec<u8>>,
 }
 
 impl Revision {
@@ -269,6 +274,7 @@ impl Correction {
             table_id: table.id,
             basis: table.last_loads[0],
             mark: rand::random(),
+            examined: Some(table.definition()),
             table: table.definition(),
             removed: Vec::new(),
             forgotten_files: Vec::new(),
@@ -291,7 +297,8 @@ impl Correction {
         // Once a load has left the history, a correction that matches no rows is no longer recorded for the sake of its undo.
         let undone = self.undone_load.as_ref().and_then(|id| history.receipt(&table.name, id));
         let is_late = undone.is_some_and(|load| load.version <= history.oldest());
-        if table.last_loads[0] != self.basis || found < removed.len() || has_lapsed || is_late {
+        let is_altered = self.examined.as_ref().is_some_and(|examined| *examined != table.definition());
+        if table.last_loads[0] != self.basis || is_altered || found < removed.len() || has_lapsed || is_late {
             return Err(Error::transient(Code::Conflict, format!("{} was changed meanwhile", table.name)));
         }
         let types =
@@ -329,6 +336,7 @@ impl Snapshot {
             self.append(&publication.table, staged.segments.iter().cloned().collect(), &staged.provenance);
             self.restart_projections_of(&publication.staging);
             Arc::make_mut(&mut self.tables[&publication.table.name]).merge_distinct(&staged);
+            self.take_staged_tombstones(&publication.table.name, &publication.load_id);
         }
     }
 

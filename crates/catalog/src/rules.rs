@@ -15,6 +15,7 @@ use crate::{
 
 pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
+    change.require_no_adoption(now)?;
     match change {
         Change::Found { .. } if now.version > 0 => {
             Err(Error::user(Code::Founded, "the cluster already exists"))
@@ -30,15 +31,8 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
             }
             Ok(())
         }
-        // Only if the catalog has lost the entry that reserved it.
-        Change::CreateReserved { id, .. }
-            if *id > now.version || now.stored_tables().any(|it| it.id == *id) =>
-        {
-            Err(Error::user(
-                Code::SnapshotGone,
-                "the catalog has lost part of this transaction; run it again",
-            ))
-        }
+        Change::CreateReserved { id, .. } if let Err(error) = now.require_reserved(*id) => Err(error),
+        Change::CreateTombstones(new) => new.check(now),
         Change::Reckon { table_id, .. } if now.tables.values().all(|table| table.id != *table_id) => {
             Err(Error::user(Code::TableChanged, "the table was dropped meanwhile"))
         }
@@ -129,6 +123,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         | Change::Reckon { .. }
         | Change::People(_)
         | Change::Precedence { .. }
+        | Change::PassOver { .. }
         | Change::ProposeReplicas(_)
         | Change::StashHistory { .. }
         | Change::DropStashedHistory { .. }
@@ -167,6 +162,15 @@ fn require_new_load_id(history: &History, table: &str, load_id: Option<&str>) ->
 }
 
 impl Snapshot {
+    /// Fails only if the catalog has lost the entry that reserved this id for a table.
+    pub(crate) fn require_reserved(&self, id: u64) -> Result<()> {
+        if id > self.version || self.stored_tables().any(|it| it.id == id) {
+            let message = "the catalog has lost part of this transaction; run it again";
+            return Err(Error::user(Code::SnapshotGone, message));
+        }
+        Ok(())
+    }
+
     /// Stands for the rows that a table has, if there is such a table.
     pub fn mark_of(&self, table: &str) -> u64 {
         self.tables.get(table).map_or(0, |table| table.last_loads[0])

@@ -205,7 +205,7 @@ impl Timeline {
     }
 
     /// Takes in what an entry has made of the table, which is `None` if it has dropped it.
-    fn follow(&mut self, table: Option<&Arc<Table>>, version: u64, stamp: &Stamp) {
+    fn follow(&mut self, table: Option<&Arc<Table>>, has_other_keys: bool, version: u64, stamp: &Stamp) {
         let before = std::mem::replace(&mut self.present, table.cloned());
         let (delta, removed_rows) = Delta::between(before.as_deref(), table.map(Arc::as_ref));
         let rows = table.map_or(0, |table| table.rows());
@@ -214,7 +214,9 @@ impl Timeline {
             (None, _) => Some(Action::Restore),
             (Some(old), Some(new)) if old.id != new.id => Some(Action::Restore),
             (Some(old), Some(new)) if old.definition() != new.definition() => Some(Action::Alter),
-            (Some(old), Some(new)) if old.last_loads[0] == new.last_loads[0] => None,
+            (Some(old), Some(new)) if old.last_loads[0] == new.last_loads[0] => {
+                has_other_keys.then_some(Action::Update)
+            }
             (Some(old), _) if removed_rows == 0 && rows > old.rows() => Some(Action::Insert),
             (Some(old), _) if removed_rows > 0 && rows + removed_rows == old.rows() => Some(Action::Delete),
             _ => Some(Action::Update),
@@ -239,7 +241,7 @@ impl Timeline {
 
 impl Snapshot {
     /// Keeps what the entry that has made this snapshot has taken away from the one `before`.
-    pub(crate) fn keep_past(&mut self, before: &Self, change: &Change, stamp: Option<Stamp>) {
+    pub(crate) fn keep_past(&mut self, before: &Self, change: &Change, stamp: Option<Stamp>, format: u32) {
         let is_first = self.past.last_stamp.is_none();
         let Some(stamp) = stamp.or_else(|| self.past.last_stamp.as_ref().map(Stamp::by_nobody)) else {
             return;
@@ -249,16 +251,21 @@ impl Snapshot {
         if !is_first && self.tables.ptr_eq(&before.tables) {
             return;
         }
+        // A table's deleted keys are a part of each of its versions. Up to format 18 they made none by themselves.
+        let has_other_keys =
+            if format >= 19 { self.owners_of_changed_tombstones(before) } else { HashSet::new() };
         let (version, timelines) = (self.version, &mut self.past.timelines);
         let mut live = HashSet::new();
         for table in self.tables.values().filter(|table| has_versions(&table.name)) {
             live.insert(table.id);
+            let has_other_keys = has_other_keys.contains(&table.id);
             match timelines.get(&table.id) {
-                Some(it) if it.present.as_ref().is_some_and(|it| Arc::ptr_eq(it, table)) => {}
+                Some(it)
+                    if !has_other_keys && it.present.as_ref().is_some_and(|it| Arc::ptr_eq(it, table)) => {}
                 Some(_) if only_moves_copies => timelines[&table.id].present = Some(table.clone()),
                 Some(_) => {
                     let timeline = &mut timelines[&table.id];
-                    timeline.follow(Some(table), version, &stamp);
+                    timeline.follow(Some(table), has_other_keys, version, &stamp);
                     timeline.dropped = None;
                 }
                 None => {
@@ -294,7 +301,7 @@ impl Snapshot {
                 retention: timeline.present.as_ref().and_then(|table| table.retention.clone()),
                 reckoning: before.reckonings.get(&id).cloned(),
             }));
-            timeline.follow(None, version, &stamp);
+            timeline.follow(None, false, version, &stamp);
         }
     }
 

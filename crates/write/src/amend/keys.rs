@@ -29,9 +29,12 @@ impl Keys {
         Ok(Self { columns, shard_key, values: to_ipc(&values, None)?.into() })
     }
 
+    pub fn batch(&self) -> Result<RecordBatch> {
+        from_ipc(&self.values)?.pop().ok_or_else(|| Error::bug("a search has lost its keys"))
+    }
+
     pub fn values(&self) -> Result<Vec<ArrayRef>> {
-        let batch = from_ipc(&self.values)?.pop().ok_or_else(|| Error::bug("a search has lost its keys"))?;
-        Ok(batch.columns().to_vec())
+        Ok(self.batch()?.columns().to_vec())
     }
 
     pub fn are_sought_by_position(&self) -> bool {

@@ -14,10 +14,11 @@
 //! take [turns](ballpark_replication::claims), the oldest first.
 //!
 //! - `search`, `find`, `keys`: finding rows, on the coordinator and on a worker.
-//! - `revisions`: what an undo needs of a writer.
+//! - `revisions`, `passed_over`: what an undo needs of a writer.
 
 mod find;
 mod keys;
+mod passed_over;
 mod revisions;
 mod search;
 
@@ -26,9 +27,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{
-    Alteration, Change, Deletion, History, Publication, Snapshot, Table, Write, tombstones_name,
-};
+use ballpark_catalog::{Alteration, Change, Deletion, History, Publication, Snapshot, Table, Write};
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::Cancellation;
 use ballpark_replication::Replication;
@@ -40,6 +39,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::find::Detail;
 pub use self::find::routes as worker_routes;
+pub(crate) use self::passed_over::PassedOver;
 pub(crate) use self::revisions::{
     EXPIRY, counted_from, has_had_an_undo, may_get_rows_back, split_expiry, standing,
 };
@@ -65,6 +65,8 @@ pub struct Terms {
     /// Whether it would have done otherwise had the table had more rows, in a way that an undo cannot make again.
     /// No undo then brings rows back from before it, even if it deletes none.
     pub bars_earlier_rows: bool,
+    /// The parts that make the table in the same step, if there is none yet. The amendment is planned on it, with no rows.
+    pub creation: Vec<Change>,
     /// Columns that the table gains in the same step. The amendment is planned on the table as it is afterwards.
     pub alteration: Option<Alteration>,
     /// `None` for the cluster itself. What their transaction has added is amended too, and committed in the same entry.
@@ -82,11 +84,15 @@ impl Terms {
     }
 
     /// The snapshot, with the parts that come before the write in its entry.
-    fn own_view(&self, shared: &Arc<Snapshot>) -> Result<Arc<Snapshot>> {
+    fn own_view(&self, name: &str, shared: &Arc<Snapshot>) -> Result<Arc<Snapshot>> {
         let mut own = match &self.writer {
             Some(writer) => writer.caller.with_own_changes(shared.clone())?,
             None => shared.clone(),
         };
+        if !self.creation.is_empty() && own.tables.contains_key(name) {
+            return Err(table_changed());
+        }
+        self.creation.iter().for_each(|part| Arc::make_mut(&mut own).amend(part));
         if let Some(alteration) = &self.alteration {
             let table = own.tables.get(&alteration.table.name);
             table.filter(|it| it.definition() == alteration.table).ok_or_else(table_changed)?;
@@ -128,8 +134,10 @@ pub struct Amendment<'a> {
     pub record: Option<Vec<u8>>,
     /// For those of the table's projections that need not be built again.
     pub deletions: Vec<Deletion>,
-    /// A write to another table that takes effect with this one, or not at all.
-    pub companion: Option<Write>,
+    /// The keys whose changes it leaves out, because of the rows or tombstones that have them.
+    pub passed_over: Option<RecordBatch>,
+    /// The parts of a write to the table's tombstones, which takes effect with this one, or not at all.
+    pub companion: Vec<Change>,
 }
 
 impl<'a> Amendment<'a> {
@@ -150,7 +158,8 @@ impl<'a> Amendment<'a> {
             rows,
             record,
             deletions,
-            companion: None,
+            passed_over: None,
+            companion: Vec::new(),
         }
     }
 
@@ -164,7 +173,7 @@ impl<'a> Amendment<'a> {
         self.claimant.begin_attempt().await;
         self.writes.catalog.latest().await?;
         let history = self.writes.catalog.referenced();
-        let snapshot = self.terms.own_view(history.latest())?;
+        let snapshot = self.terms.own_view(&self.table.name, history.latest())?;
         let table = same_table(&self.table, &snapshot)?.clone();
         self.writes.require_hosts(&snapshot)?;
         let is_repeat = self.id().is_some_and(|id| history.receipt(&table.name, id).is_some());
@@ -233,25 +242,33 @@ impl<'a> Amendment<'a> {
             return Err(rows_have_changed());
         }
         let write = self.entry(basis).await?;
-        if !write.changes_anything() && self.terms.alteration.is_none() && self.companion.is_none() {
+        let passed_over = self.passed_over.as_ref().filter(|_| self.terms.into_draft.is_none());
+        let pass_over = passed_over.and_then(|keys| PassedOver::record(keys, &basis.table, &basis.history));
+        let has_other_parts =
+            self.terms.alteration.is_some() || !self.companion.is_empty() || pass_over.is_some();
+        if !write.changes_anything() && !has_other_parts {
             // It may have found nothing only because of an earlier attempt, which is not safe yet.
             self.writes.witness_load(basis.snapshot.version).await?;
             return Ok(Some(Loaded { rows: 0, snapshot: basis.snapshot.version, repeated: false }));
         }
-        let writer = self.terms.writer.as_ref().filter(|_| !write.added.is_empty());
+        let writer =
+            self.terms.writer.as_ref().filter(|_| !write.added.is_empty() || !self.companion.is_empty());
         let quota = writer.and_then(|it| Quota::on(&self.table.name, &it.caller, &basis.snapshot));
         let write = Change::Write(write.into());
-        quota.map_or(Ok(()), |quota| quota.require_room(&[], &basis.snapshot.after(&write)))?;
+        if let Some(quota) = quota {
+            let writes = Change::Together(self.companion.iter().chain([&write]).cloned().collect());
+            quota.require_room(&[], &basis.snapshot.after(&writes))?;
+        }
         if let Some(draft) = self.terms.into_draft.clone() {
             self.leave_in(&draft, &basis.table, &basis.snapshot.after(&write)).await?;
             return Ok(Some(Loaded { rows: self.rows, snapshot: basis.snapshot.version, repeated: false }));
         }
         self.give_way().await;
-        let change = self.after_other_parts(write).await?;
+        let change = self.with_other_parts(write, pass_over).await?;
         self.terms.cancellation.begin_commit()?;
         let rule = |history: &History| {
             self.terms.writer.iter().try_for_each(|writer| writer.require_rights(history.latest()))?;
-            let now = &self.terms.own_view(history.latest())?;
+            let now = &self.terms.own_view(&self.table.name, history.latest())?;
             let conflict = || Error::transient(Code::Conflict, "rows that matter to it have come or gone");
             let table = same_table(&self.table, now)?;
             let may_miss_rows =
@@ -281,11 +298,11 @@ impl<'a> Amendment<'a> {
         }
     }
 
-    /// The entry in which the write follows the writer's draft, its companion and any new columns.
-    async fn after_other_parts(&mut self, write: Change) -> Result<Change> {
+    /// The entry in which the write follows the writer's draft, its table's creation, its companion and any new columns.
+    async fn with_other_parts(&mut self, write: Change, pass_over: Option<Change>) -> Result<Change> {
         let alteration = self.terms.alteration.clone().map(|it| Change::Alter(it.into()));
-        let companion = self.companion.clone().map(|it| Change::Write(it.into()));
-        let parts = Vec::from_iter(companion.into_iter().chain(alteration).chain([write]));
+        let before = self.terms.creation.iter().chain(&self.companion).cloned().chain(alteration);
+        let parts = Vec::from_iter(before.chain([write]).chain(pass_over));
         let Some(draft) = &mut self.draft else { return Ok(Change::together(parts)) };
         draft.check_keys().await?;
         draft.entry_with(parts).await
@@ -329,11 +346,11 @@ impl<'a> Amendment<'a> {
     }
 
     /// For one attempt of another amendment, in place of a commit. The sweep then removes whatever files were not committed.
-    pub async fn as_companion(&mut self, basis: &Basis) -> Result<Write> {
+    pub async fn as_companion(&mut self, basis: &Basis) -> Result<Vec<Change>> {
         let write = self.entry(basis).await;
         // If there is another attempt, these copies may be why.
         self.confirmed = None;
-        write
+        Ok(self.terms.creation.iter().cloned().chain([Change::Write(write?.into())]).collect())
     }
 
     /// The entry for the catalog, with all its files on enough hosts.
@@ -379,7 +396,7 @@ impl<'a> Amendment<'a> {
             forgotten_files: files.cloned().collect(),
             // An undo must know of it even if there are none, or it would bring back earlier ones.
             drops_tombstones: self.terms.drops_tombstones
-                && (self.record.is_some() || snapshot.tables.contains_key(&tombstones_name(&table.name))),
+                && (self.record.is_some() || snapshot.tombstones(table).is_some()),
             publication: self.terms.publication.clone(),
             deletions: self.deletions.clone(),
             rewrite: self.record.clone().or_else(|| bars_undo.then(Vec::new)),

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use ballpark_catalog::{Definition, Provenance, Revision, Table};
-use ballpark_error::{Code, Error, Result};
+use ballpark_error::Result;
 use ballpark_lake::{File, Findings};
 use ballpark_storage::ColumnMap;
 use itertools::Itertools;
 
-use super::replay::replaces_all_rows;
-use super::undo::too_late;
+use super::replay::{empties_the_table, replaces_all_rows};
+use super::undo::{in_the_way, too_late};
 use crate::amend::standing;
 
 /// What an undo does to the record: it forgets some files, and then remembers some.
@@ -29,6 +29,7 @@ pub(super) fn without(
     oldest: &Provenance,
     revisions: &[Arc<Revision>],
 ) -> Result<FileChanges> {
+    require_none_built_on(load, revisions)?;
     let (mut current, mut brought_as_new) = (oldest.files.clone(), HashSet::new());
     for revision in revisions {
         revision.forgotten_files.iter().for_each(|file| _ = current.remove(file));
@@ -83,10 +84,7 @@ pub(super) fn without(
     }
     if let Some((file, id)) = doubled {
         let why = format!("the rows of {file} would come back, and load {id} has brought that file again");
-        return Err(Error::user(
-            Code::CannotUndo,
-            format!("the load cannot be undone, since {why}; undo that one first"),
-        ));
+        return Err(in_the_way(&why));
     }
 
     let differing =
@@ -97,6 +95,20 @@ pub(super) fn without(
     let known = others.into_iter().filter(|(_, (_, has_older))| !has_older);
     let again = known.flat_map(|(file, (count, _))| std::iter::repeat_n(file.clone(), count));
     Ok(FileChanges { forgotten: touched.into_iter().chain(again).collect(), remembered })
+}
+
+/// A load that follows its source names all the source's files, and brings only the rows that differ from those of the files
+/// before. Without this load the table would then pass for complete, and lack its rows.
+fn require_none_built_on(load: &Revision, revisions: &[Arc<Revision>]) -> Result<()> {
+    let has_files = !load.files.is_empty() || !load.forgotten_files.is_empty();
+    let later = standing(revisions).into_iter().filter(|it| has_files && it.version > load.version);
+    let mut loads = later.filter(|it| !it.forgotten_files.is_empty()).take_while(|it| !empties_the_table(it));
+    match loads.find_map(|it| it.load_id.clone()) {
+        Some(id) => {
+            Err(in_the_way(&format!("load {id} has brought only what its source changed afterwards")))
+        }
+        None => Ok(()),
+    }
 }
 
 /// The entries of the record that change if the table becomes this. What loads have found of a column goes by its place.
@@ -114,6 +126,8 @@ pub(crate) fn after_altering(table: &Table, becomes: &Definition) -> Vec<(String
 
 #[cfg(test)]
 mod tests {
+    use ballpark_error::Code;
+
     use super::*;
 
     #[test]

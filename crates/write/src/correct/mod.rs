@@ -58,8 +58,9 @@ pub type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
 /// Returns how many rows matched, once the change is as safe as an acknowledged load.
 pub async fn correct(writes: &Writes, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
     let Besides { mut terms, expired, has_client } = besides;
-    terms.drops_tombstones = plan.rewrite.deletes() && plan.rewrite.condition.is_none();
     terms.forgets_files |= plan.forgets_files;
+    // A TRUNCATE or a whole replacement begins the table afresh. A DELETE of all its rows does not.
+    terms.drops_tombstones = terms.forgets_files;
     let has_client = || has_client.as_ref().is_none_or(|has_client| has_client());
     let (known, keeps_columns) = (writes.catalog.known(), terms.alteration.is_none());
     let projections = known.projections.iter().filter(|(_, it)| it.has_all_rows() && keeps_columns);
@@ -140,7 +141,7 @@ impl Correcting<'_> {
             let Self { search, projections, expired, .. } = self;
             let is_current = |now: &Snapshot, table: &Table| {
                 search.is_current(table)
-                    && projections.iter().all(|projection| projection.is_current(now))
+                    && (!is_recorded || projections.iter().all(|projection| projection.is_current(now)))
                     && expired.as_ref().is_none_or(|grounds| grounds.hold_for(now, table))
             };
             if let Some(done) = self.amendment.try_commit(&basis, is_current).await? {

@@ -79,7 +79,11 @@ fn recorded(revision: &Revision) -> Result<Option<Recorded>> {
 
 /// Whether it is a load that took the place of whatever the table had.
 pub(super) fn replaces_all_rows(revision: &Revision) -> bool {
-    revision.load_id.is_some() && matches!(recorded(revision), Ok(Some(it)) if it.rewrite.condition.is_none())
+    revision.load_id.is_some() && empties_the_table(revision)
+}
+
+pub(super) fn empties_the_table(revision: &Revision) -> bool {
+    matches!(recorded(revision), Ok(Some(it)) if it.rewrite.condition.is_none() && it.rewrite.deletes())
 }
 
 /// It outlasts an attempt, so that the next has only what has come since.

@@ -4,15 +4,17 @@
 //! catalog's history says what was merged, and keeps the files. So those merges are unwound, newest first, until the load's
 //! own segments are there to be dropped. The files that come back are checked, and it can be done for as long as history is kept.
 //! Where a correction stands in the way of that, there is a `replay`.
+//!
+//! The keys that the load deleted are taken out of the table's tombstones in the same way, and in the same entry.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, FieldRef, Schema};
 use ballpark_catalog::{
-    Change, Correction, Definition, History, LocatedSegment, Receipt, RestoredTombstones, Revision, Snapshot,
-    Stored, Table, tombstones_name,
+    Change, Correction, Definition, History, LocatedSegment, RestoredTombstones, Revision, Snapshot, Stored,
+    Table, tombstones_name,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::Cancellation;
@@ -27,12 +29,58 @@ use super::replay::{Replay, Without};
 use super::{Attempts, Rule, files};
 use crate::Writes;
 use crate::access::{Caller, Writer};
-use crate::amend::{counted_from, standing};
+use crate::amend::{PassedOver, counted_from, standing};
 use crate::backup::Backup;
 use crate::keys::{has_deleted_row, require_unique, tombstones_load_id};
 
 /// To an undo, a mask takes one segment out of its table and puts another in.
 pub(super) type Segments = HashMap<SegmentVersion, Arc<Stored>>;
+
+/// What outlasts an attempt, so that the next has only what has come since.
+#[derive(Default)]
+struct SoFar<'a> {
+    rows: Replay<'a>,
+    tombstones: Replay<'a>,
+    /// No change up to this version was passed over because of the load.
+    examined_up_to: u64,
+}
+
+/// One table without a load.
+struct TakenBack<'a> {
+    correction: Correction,
+    remembered_files: BTreeMap<String, String>,
+    /// All the segments that it is to have, and the delivery of those that it lacks.
+    wanted: Segments,
+    delivery: Delivery<'a, Replication>,
+}
+
+impl TakenBack<'_> {
+    async fn part(&self, mark: u64) -> Result<Change> {
+        let (begun, added) = self.delivery.confirm_patiently().await?;
+        let correction = Correction { mark, ..self.correction.clone() }.into();
+        let remembered_files = self.remembered_files.clone().into_iter().collect();
+        Ok(Change::Correct { correction, begun, added, remembered_files, rewrite: None })
+    }
+}
+
+/// A load, among all the revisions of its table that are kept.
+struct Undoing<'t> {
+    table: &'t Table,
+    oldest: Arc<Snapshot>,
+    revisions: Vec<Arc<Revision>>,
+    at: usize,
+}
+
+impl<'t> Undoing<'t> {
+    /// The load is the one that has this id and made this version.
+    fn of(table: &'t Table, (id, version): (&str, u64), history: &History, now: &Snapshot) -> Result<Self> {
+        let (oldest, mut revisions) = history.revisions(table.id);
+        revisions.retain(|revision| revision.version <= now.version);
+        let is_the_load = |it: &Arc<Revision>| it.version == version && it.load_id.as_deref() == Some(id);
+        let at = revisions.iter().position(is_the_load).ok_or_else(too_old)?;
+        Ok(Self { table, oldest, revisions, at })
+    }
+}
 
 impl Writes {
     /// Returns how many rows the load had. Rows that it replaced, or that expired only because of it, come back.
@@ -48,37 +96,13 @@ impl Writes {
         if load_id.starts_with(Backup::LOAD_ID) {
             return Err(Error::user(Code::Unsupported, "a restore cannot be undone; drop the table"));
         }
-        self.catalog.latest().await?;
-        let deletions = self.catalog.receipt(table, load_id).map(|it| tombstones_load_id(load_id, it.digest));
-        let writer = Writer::as_admin(caller, "undo a load");
-        let rows = self.undo_in(table, load_id, Some(&writer), cancellation).await?;
-        // If the load's tombstones stayed, later changes to those keys would be taken for late ones.
-        let tombstones = tombstones_name(table);
-        if let Some(id) =
-            deletions.filter(|id| receipt(&self.catalog.referenced(), &tombstones, id).is_some())
-        {
-            let advice =
-                format!("the load is undone, but its deletions are still in {}", quoted(&tombstones));
-            self.undo_in(&tombstones, &id, None, &Cancellation::default())
-                .await
-                .map_err(|error| error.during(advice))?;
-        }
-        Ok(rows)
-    }
-
-    async fn undo_in(
-        &self,
-        table: &str,
-        load_id: &str,
-        writer: Option<&Writer>,
-        cancellation: &Cancellation,
-    ) -> Result<u64> {
         let table_id = self.catalog.latest().await?.table(table)?.id;
-        let (mut attempts, mut replay) = (Attempts::new(table_id), Replay::default());
+        let writer = Writer::as_admin(caller, "undo a load");
+        let (mut attempts, mut so_far) = (Attempts::new(table_id), SoFar::default());
         let outcome = async {
             loop {
-                let so_far = (&mut replay, attempts.mark);
-                match self.attempt_undo(table, table_id, load_id, so_far, writer, cancellation).await {
+                let so_far = (&mut so_far, attempts.mark);
+                match self.attempt_undo((table, table_id), load_id, so_far, &writer, cancellation).await {
                     Err(error) if error.code == Code::SnapshotGone => return Err(too_old()),
                     Err(error) => attempts.go_on_after(error, self, cancellation).await?,
                     done => return done,
@@ -87,16 +111,21 @@ impl Writes {
         }
         .await;
         attempts.end(self).await;
-        outcome
+        outcome.map_err(|mut error| {
+            if [Code::CannotUndo, Code::DuplicateKey, Code::NullKey].contains(&error.code) {
+                error.message +=
+                    "; RESTORE TABLE takes a table back to an earlier version, without any later change";
+            }
+            error
+        })
     }
 
     async fn attempt_undo<'a>(
         &'a self,
-        name: &str,
-        table_id: u64,
+        (name, table_id): (&str, u64),
         load_id: &str,
-        (replay, mark): (&mut Replay<'a>, u64),
-        writer: Option<&Writer>,
+        (so_far, mark): (&mut SoFar<'a>, u64),
+        writer: &Writer,
         cancellation: &Cancellation,
     ) -> Result<u64> {
         let now = self.catalog.latest().await?;
@@ -105,90 +134,29 @@ impl Writes {
         let table = now.tables.get(name).filter(|table| table.id == table_id).ok_or_else(changed)?;
         let unknown = || Error::user(Code::NotFound, format!("{name} has no load with the id {load_id:?}"));
         let receipt =
-            receipt(&history, name, load_id).filter(|it| it.version <= now.version).ok_or_else(unknown)?;
+            history.receipt(name, load_id).filter(|it| it.version <= now.version).ok_or_else(unknown)?;
         self.require_hosts(&now)?;
-        let (oldest, mut revisions) = history.revisions(table_id);
-        revisions.retain(|revision| revision.version <= now.version);
-        let is_the_load =
-            |it: &Arc<Revision>| it.version == receipt.version && it.load_id.as_deref() == Some(load_id);
-        let at = revisions.iter().position(is_the_load).ok_or_else(too_old)?;
-        let load = revisions[at].clone();
-
-        let had = same_table(&oldest, table).map(|it| it.provenance.clone()).unwrap_or_default();
-        let FileChanges { forgotten, remembered } = files::without(&load, &had, &revisions)?;
-
-        let mut replaced = self.segments_before(table, load.version).await?;
-        let mut loaded = self.segments_at(table, load.version).await?;
-        replaced.retain(|id, _| loaded.remove(id).is_none());
-        // The rows that come back must not miss a correction. And an undo since may have brought back more for the load to replace.
-        let is_in_the_way = |it: &Arc<Revision>| {
-            it.undone_load.is_some() && load.rewrite.is_some() || it.rewrite.is_some() && !replaced.is_empty()
-        };
-        let mut are_stale = standing(&revisions[at + 1..]).iter().any(is_in_the_way);
-        // Nor may rows stay away that expired only because of it.
-        let (kept, mut unfounded) = (standing(&revisions), HashMap::new());
-        let is_gone = |it: &&Arc<Revision>| {
-            it.version == load.version || kept.binary_search_by_key(&it.version, |it| it.version).is_err()
-        };
-        let first = first_to_replay(&revisions, at);
-        // An earlier undo has already put the reckoning where it would have been.
-        for gone in Vec::from_iter(revisions[first.unwrap_or(at)..].iter().filter(is_gone)) {
-            for expiry in &revisions {
-                let Some(day) = counted_from(expiry).filter(|_| gone.version < expiry.version) else {
-                    continue;
-                };
-                let Some(before) = self.bridged_from(gone, (expiry, day), &history).await? else { continue };
-                unfounded.entry(expiry.version).or_insert(before);
-                are_stale |= gone.version == load.version;
+        let undoing = Undoing::of(table, (load_id, receipt.version), &history, &now)?;
+        let (load, later) = (&undoing.revisions[undoing.at], standing(&undoing.revisions[undoing.at + 1..]));
+        let rows = self.take_back(&undoing, &mut so_far.rows, &history, &now).await?;
+        // If the load's tombstones stayed, later changes to those keys would be taken for late ones.
+        let deletions = tombstones_load_id(load_id, receipt.digest);
+        let tombstones = match now.tombstones(table) {
+            Some(it) if let Some(version) = version_of_load(&history, it, &deletions) => {
+                let undoing = Undoing::of(it, (&deletions, version), &history, &now)?;
+                Some(self.take_back(&undoing, &mut so_far.tombstones, &history, &now).await?)
             }
-        }
-        // Another undo may have counted an expiry anew from one of this load's days, which is not recorded.
-        let mut since_an_expiry = revisions[at + 1..].iter().skip_while(|it| counted_from(it).is_none());
-        are_stale |= since_an_expiry.any(|it| it.undone_load.is_some());
-        for day in HashSet::<i64>::from_iter(revisions[at + 1..].iter().filter_map(|it| counted_from(it))) {
-            are_stale = are_stale
-                || self
-                    .has_row_of(&*self.with_segments(table, &loaded, &history, &now).await, day, &now)
-                    .await?;
-        }
-        let mut wanted = self.unwound(table, &loaded, load.version + 1..=now.version).await?;
-        if !are_stale && loaded.keys().all(|id| wanted.remove(id).is_some()) {
-            wanted.extend(replaced);
-        } else {
-            let first = first.ok_or_else(too_old)?;
-            let (start, mut others) = (revisions[first].version - 1, standing(&revisions[first..]));
-            others.retain(|it| it.version != load.version);
-            let without = Without {
-                load: &load,
-                start,
-                before: &self.segments_before(table, start + 1).await?,
-                others: &others,
-                unfounded: &unfounded,
-            };
-            wanted = self.replay(replay, without, table, &history, &now).await?;
-        }
-
-        let correction = Correction {
-            removed: table
-                .segments
-                .iter()
-                .filter(|it| !wanted.contains_key(&it.version()))
-                .map(|it| it.info.id)
-                .collect(),
-            forgotten_files: forgotten,
-            undone_load: Some(load_id.into()),
-            mark,
-            ..Correction::of(table)
+            _ => None,
         };
-        let is_missing =
-            |it: &Arc<Stored>| table.segments.get(it.info.id).is_none_or(|own| own.version() != it.version());
-        let returning = wanted.values().filter(|it| is_missing(it)).cloned().collect();
-        let delivery = bring_back(self, table.definition(), returning, &correction.removed, &history).await?;
-        let later = standing(&revisions[at + 1..]);
-        let dropped = self.tombstones_dropped_by(&load, &later, table, &history).await?;
-        let (begun, added) = delivery.confirm_patiently().await?;
-        let (correction, remembered_files) = (correction.into(), remembered.into_iter().collect());
-        let mut parts = vec![Change::Correct { correction, begun, added, remembered_files, rewrite: None }];
+        let unexamined = later.iter().filter(|it| it.version > so_far.examined_up_to.max(load.version));
+        self.require_none_passed_over(load, unexamined.collect(), table, &history, &now).await?;
+        so_far.examined_up_to = now.version;
+        let dropped = self.tombstones_dropped_by(load, &later, table, &history).await?;
+
+        let mut parts = Vec::new();
+        for taken_back in tombstones.iter().chain([&rows]) {
+            parts.push(taken_back.part(mark).await?);
+        }
         if let Some((table_id, delivery)) = &dropped {
             let (table, (_, segments)) = (delivery.table().clone(), delivery.confirm_patiently().await?);
             let tombstones = RestoredTombstones { table_id: *table_id, table, segments }.into();
@@ -197,10 +165,10 @@ impl Writes {
         let known = self.catalog.known();
         if let Some(reached) = known.reckonings.get(&table_id)
             && let Some(from) =
-                self.led_on_from(&load, (Rule::of(table.retention.as_ref()), reached.day), &history).await?
+                self.led_on_from(load, (Rule::of(table.retention.as_ref()), reached.day), &history).await?
         {
-            let from = replay.reckoned.clone().unwrap_or(from);
-            let rest = self.with_segments(table, &wanted, &history, &now).await;
+            let from = so_far.rows.reckoned.clone().unwrap_or(from);
+            let rest = self.with_segments(table, &rows.wanted, &history, &now).await;
             let reckoning = self.over_confirmed_jumps(from, known.version, &rest, &now).await?;
             parts.push(Change::Reckon { table_id, reckoning });
         }
@@ -213,11 +181,141 @@ impl Writes {
         {
             return Err(in_the_way("a later load has brought back a row that had been deleted"));
         }
-        let is_permitted =
-            |history: &History| writer.map_or(Ok(()), |it| it.require_rights(history.latest()));
+        let rule = |history: &History| {
+            writer.require_rights(history.latest())?;
+            // A write that changes no row leaves the table's mark as it is, and may yet be in the way.
+            match history.revisions(table_id).1.last().is_some_and(|it| it.version > now.version) {
+                true => Err(Error::transient(Code::Conflict, format!("{name} was changed meanwhile"))),
+                false => Ok(()),
+            }
+        };
         cancellation.begin_commit()?;
-        let version = delivery.commit_by(self.catalog.commit_if(change, is_permitted)).await?;
+        let version = rows.delivery.commit_by(self.catalog.commit_if(change, rule)).await?;
         self.witness_load(version).await.map(|()| receipt.rows)
+    }
+
+    async fn take_back<'a>(
+        &'a self,
+        undoing: &Undoing<'_>,
+        replay: &mut Replay<'a>,
+        history: &History,
+        now: &Arc<Snapshot>,
+    ) -> Result<TakenBack<'a>> {
+        let (Undoing { table, oldest, revisions, .. }, at) = (undoing, undoing.at);
+        let load = &revisions[at];
+        let had = same_table(oldest, table).map(|it| it.provenance.clone()).unwrap_or_default();
+        let FileChanges { forgotten, remembered } = files::without(load, &had, revisions)?;
+
+        let mut replaced = self.segments_before(table, load.version).await?;
+        let mut loaded = self.segments_at(table, load.version).await?;
+        replaced.retain(|id, _| loaded.remove(id).is_none());
+        // The rows that come back must not miss a correction. And an undo since may have brought back more for the load to replace.
+        let is_in_the_way = |it: &Arc<Revision>| {
+            it.undone_load.is_some() && load.rewrite.is_some() || it.rewrite.is_some() && !replaced.is_empty()
+        };
+        let mut are_stale = standing(&revisions[at + 1..]).iter().any(is_in_the_way);
+        // Nor may rows stay away that expired only because of it.
+        let (kept, mut unfounded) = (standing(revisions), HashMap::new());
+        let is_gone = |it: &&Arc<Revision>| {
+            it.version == load.version || kept.binary_search_by_key(&it.version, |it| it.version).is_err()
+        };
+        let first = first_to_replay(revisions, at);
+        // An earlier undo has already put the reckoning where it would have been.
+        for gone in Vec::from_iter(revisions[first.unwrap_or(at)..].iter().filter(is_gone)) {
+            for expiry in revisions {
+                let Some(day) = counted_from(expiry).filter(|_| gone.version < expiry.version) else {
+                    continue;
+                };
+                let Some(before) = self.bridged_from(gone, (expiry, day), history).await? else { continue };
+                unfounded.entry(expiry.version).or_insert(before);
+                are_stale |= gone.version == load.version;
+            }
+        }
+        // Another undo may have counted an expiry anew from one of this load's days, which is not recorded.
+        let mut since_an_expiry = revisions[at + 1..].iter().skip_while(|it| counted_from(it).is_none());
+        are_stale |= since_an_expiry.any(|it| it.undone_load.is_some());
+        for day in HashSet::<i64>::from_iter(revisions[at + 1..].iter().filter_map(|it| counted_from(it))) {
+            are_stale = are_stale
+                || self
+                    .has_row_of(&*self.with_segments(table, &loaded, history, now).await, day, now)
+                    .await?;
+        }
+        let mut wanted = self.unwound(table, &loaded, load.version + 1..=now.version).await?;
+        if !are_stale && loaded.keys().all(|id| wanted.remove(id).is_some()) {
+            wanted.extend(replaced);
+        } else {
+            let first = first.ok_or_else(too_old)?;
+            let (start, mut others) = (revisions[first].version - 1, standing(&revisions[first..]));
+            others.retain(|it| it.version != load.version);
+            let without = Without {
+                load: load,
+                start,
+                before: &self.segments_before(table, start + 1).await?,
+                others: &others,
+                unfounded: &unfounded,
+            };
+            wanted = self.replay(replay, without, table, history, now).await?;
+        }
+
+        let correction = Correction {
+            removed: table
+                .segments
+                .iter()
+                .filter(|it| !wanted.contains_key(&it.version()))
+                .map(|it| it.info.id)
+                .collect(),
+            forgotten_files: forgotten,
+            undone_load: load.load_id.clone(),
+            ..Correction::of(table)
+        };
+        let is_missing =
+            |it: &Arc<Stored>| table.segments.get(it.info.id).is_none_or(|own| own.version() != it.version());
+        let returning = wanted.values().filter(|it| is_missing(it)).cloned().collect();
+        let delivery = bring_back(self, table.definition(), returning, &correction.removed, history).await?;
+        Ok(TakenBack { correction, remembered_files: remembered, wanted, delivery })
+    }
+
+    /// Fails if one of the `later` writes has left out a change because of a row, or a tombstone, that the load brought.
+    async fn require_none_passed_over(
+        &self,
+        load: &Revision,
+        mut later: Vec<&Arc<Revision>>,
+        table: &Table,
+        history: &History,
+        now: &Arc<Snapshot>,
+    ) -> Result<()> {
+        later.retain(|it| it.passed_over.is_some());
+        if later.is_empty() {
+            return Ok(());
+        }
+        for holder in [table].into_iter().chain(now.tombstones(table).map(Arc::as_ref)) {
+            let before = self.segments_before(holder, load.version).await?;
+            let before: HashSet<_> = before.keys().map(|it| it.id).collect();
+            let mut brought = self.segments_at(holder, load.version).await?;
+            brought.retain(|it, _| !before.contains(&it.id));
+            if brought.is_empty() {
+                continue;
+            }
+            let brought = self.with_segments(holder, &brought, history, now).await;
+            let delivery = self.delivery(holder.definition());
+            for write in &later {
+                let whose =
+                    write.load_id.as_ref().map_or("a later statement".into(), |id| format!("load {id}"));
+                let Some(keys) = write.passed_over.as_deref().and_then(PassedOver::read) else {
+                    return Err(overshadowed(&format!("many changes of {whose} were passed over, perhaps")));
+                };
+                let mut search = if holder.id == table.id {
+                    keys.among_rows(holder)?
+                } else {
+                    keys.among_tombstones(holder)?
+                };
+                search.look(&brought, now, &delivery).await?;
+                if search.count() > 0 {
+                    return Err(overshadowed(&format!("a change of {whose} was passed over")));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The id of their table, and their segments. `None` if no tombstones are to come back.
@@ -238,6 +336,13 @@ impl Writes {
         let dropped = then.tables.get(&tombstones_name(&earlier.name)).filter(|it| it.rows() > 0);
         let definition = dropped.and_then(|it| RestoredTombstones::definition(it, &earlier, table));
         let Some((dropped, definition)) = dropped.zip(definition) else { return Ok(None) };
+        if later.iter().any(|it| it.undone_load.is_some()) {
+            let (own, its) = (history.revisions(table.id).1, standing(&history.revisions(dropped.id).1));
+            let kept: HashSet<_> = standing(&own).iter().map(|it| it.version).collect();
+            if its.iter().any(|it| it.load_id.is_some() && !kept.contains(&it.version)) {
+                return Err(too_late("the keys that an undone load had deleted would be barred again"));
+            }
+        }
         if is_dropped_again {
             return Err(in_the_way(
                 "it made the table forget its deleted keys, and a later load has replaced its rows",
@@ -378,15 +483,21 @@ async fn bring_back<'a>(
 }
 
 /// Tombstones that were dropped and restored have lost their receipts, but the history still has their loads.
-fn receipt(history: &History, table: &str, load_id: &str) -> Option<Receipt> {
-    history.receipt(table, load_id).or_else(|| {
-        let (_, revisions) = history.revisions(history.latest().tables.get(table)?.id);
-        let load = standing(&revisions).into_iter().rfind(|it| it.load_id.as_deref() == Some(load_id))?;
-        Some(Receipt { rows: 0, version: load.version, digest: 0 })
+fn version_of_load(history: &History, tombstones: &Table, load_id: &str) -> Option<u64> {
+    history.receipt(&tombstones.name, load_id).map(|it| it.version).or_else(|| {
+        let (_, revisions) = history.revisions(tombstones.id);
+        Some(standing(&revisions).into_iter().rfind(|it| it.load_id.as_deref() == Some(load_id))?.version)
     })
 }
 
-fn in_the_way(why: &str) -> Error {
+fn overshadowed(what: &str) -> Error {
+    let advice = "undo that one first if it has an id, and send it again afterwards";
+    let message =
+        format!("the load cannot be undone, since {what} because of it, and would be lost; {advice}");
+    Error::user(Code::CannotUndo, message)
+}
+
+pub(super) fn in_the_way(why: &str) -> Error {
     Error::user(Code::CannotUndo, format!("the load cannot be undone, since {why}; undo that one first"))
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::Result;
 use ballpark_replication::ingest::Loaded;
@@ -18,6 +19,8 @@ use crate::amend::{Amendment, Basis, Search, Terms, same_table};
 pub(super) struct Decision {
     /// For each key, whether the table's row leaves.
     pub leaves: BooleanArray,
+    /// For each key, whether its change is left out because of the row or the tombstone that has it.
+    pub passes_over: BooleanArray,
     pub rows: RecordBatch,
     pub count: u64,
 }
@@ -28,7 +31,7 @@ type Decide<'a> = Box<dyn Fn(&Existing, Option<&Existing>) -> Result<Decision> +
 
 pub(super) struct KeyedWrite<'a> {
     found: Found<'a>,
-    keys: usize,
+    keys: RecordBatch,
     wanted: Vec<usize>,
     decide: Decide<'a>,
     amendment: Amendment<'a>,
@@ -60,10 +63,11 @@ impl<'a> KeyedWrite<'a> {
         decide: Decide<'a>,
     ) -> Result<Self> {
         let key = primary_key(&table.schema);
-        let search = Search::by_keys(table, key.clone(), &rows.project(&key)?, wanted.clone())?;
+        let keys = rows.project(&key)?;
+        let search = Search::by_keys(table, key, &keys, wanted.clone())?;
         Ok(Self {
             found: Found { table, search, tombstones },
-            keys: rows.num_rows(),
+            keys,
             wanted,
             decide,
             amendment: Amendment::new(writes, table, terms),
@@ -76,19 +80,19 @@ impl<'a> KeyedWrite<'a> {
         let outcome = async {
             loop {
                 let preparing = async {
-                    let Some(companion) = &mut companion else { return Ok(None) };
+                    let Some(companion) = &mut companion else { return Ok(Vec::new()) };
                     let basis = companion.prepare().await?;
                     if basis.is_repeat {
-                        return Ok(None);
+                        return Ok(Vec::new());
                     }
-                    companion.amendment.as_companion(&basis).await.map(Some)
+                    companion.amendment.as_companion(&basis).await
                 };
-                let (basis, write) = tokio::try_join!(self.prepare(), preparing)?;
-                let beside = companion.as_ref().filter(|_| write.is_some()).map(|it| &it.found);
+                let (basis, parts) = tokio::try_join!(self.prepare(), preparing)?;
+                let beside = companion.as_ref().filter(|_| !parts.is_empty()).map(|it| &it.found);
                 let is_current = |snapshot: &Snapshot, _: &Table| {
                     self.found.is_current(snapshot) && beside.is_none_or(|it| it.is_current(snapshot))
                 };
-                self.amendment.companion = write;
+                self.amendment.companion = parts;
                 if let Some(loaded) = self.amendment.try_commit(&basis, is_current).await? {
                     return Ok(loaded);
                 }
@@ -109,13 +113,14 @@ impl<'a> KeyedWrite<'a> {
         };
         let (has_news, has_deletions) = tokio::try_join!(search.catch_up(&basis, amendment), looking)?;
         if (has_news || has_deletions) && !basis.is_repeat {
-            let existing = Existing::found_by(search, self.keys, table, &self.wanted)?;
+            let existing = Existing::found_by(search, self.keys.num_rows(), table, &self.wanted)?;
             let deleted = tombstones.as_ref().map(Tombstones::found).transpose()?.flatten();
-            let Decision { leaves, rows, count } = (self.decide)(&existing, deleted.as_ref())?;
+            let Decision { leaves, passes_over, rows, count } = (self.decide)(&existing, deleted.as_ref())?;
             amendment.delete(DeletedRows::from_iter(
                 leaves.values().set_indices().filter_map(|key| existing.places[key]),
             ));
             amendment.rows = count;
+            amendment.passed_over = Some(filter_record_batch(&self.keys, &passes_over)?);
             if rows != self.inserted {
                 amendment.insert(stream::iter([Ok(rows.clone())]).boxed(), &basis).await?;
                 self.inserted = rows;

@@ -25,6 +25,6 @@ pub(crate) use self::check::{KeyCheck, set_primary_key};
 pub use self::feed::Upsert;
 pub(crate) use self::feed::{Changes, require_room};
 pub use self::merge::Merge;
-pub(crate) use self::tombstones::{has_deleted_row, table_or_new, tombstones_load_id};
+pub(crate) use self::tombstones::{has_deleted_row, tombstones_load_id};
 pub(crate) use self::upsert::{count_upserted, insert_on_conflict, load_changes};
 pub(crate) use self::values::FewKeys;

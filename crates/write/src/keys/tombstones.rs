@@ -1,13 +1,13 @@
 //! The versions at which a table's keys were deleted. Without them, an older change that comes late would bring its row back.
 //!
-//! They are an ordinary table beside the one that they are of, so they are copied, repaired and backed up like any rows.
+//! They are a second table, so they are copied, repaired and backed up like any rows. It is made and changed in its owner's entries.
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Field, Schema};
-use ballpark_catalog::{Change, Definition, History, Snapshot, Table, tombstones_name};
+use ballpark_catalog::{Change, Definition, NewTombstones, Snapshot, Table, tombstones_name};
 use ballpark_error::{Code, Error, Result};
 use ballpark_replication::Replication;
 use ballpark_replication::ingest::Delivery;
@@ -25,11 +25,18 @@ use crate::amend::Search;
 /// A standing search for the tombstones of a load's keys.
 pub(super) struct Tombstones {
     definition: Definition,
-    /// The name and the id of the table that they are of.
-    owner: (String, u64),
+    owner_id: u64,
     /// Each key of the load, with its version.
     wanted: RecordBatch,
     search: Option<(Arc<Table>, Search)>,
+}
+
+/// A load's deletions, as upserts into the table of tombstones.
+pub(super) struct Recording {
+    pub table: Arc<Table>,
+    /// As in [`Terms`](crate::amend::Terms).
+    pub creation: Vec<Change>,
+    pub deletions: Changes,
 }
 
 impl Tombstones {
@@ -54,43 +61,40 @@ impl Tombstones {
             definition.schema.clone(),
             changes.rows.project(&columns)?.columns().to_vec(),
         )?;
-        Ok(Self { definition, owner: (table.name.clone(), table.id), wanted, search: None })
+        Ok(Self { definition, owner_id: table.id, wanted, search: None })
     }
 
     fn version(&self) -> usize {
         self.wanted.num_columns() - 1
     }
 
-    /// Their table, which is made if there is none, and the load's deletions as upserts into that. `None` if it has none.
-    pub async fn to_record(
-        &self,
-        writes: &Writes,
-        changes: &Changes,
-    ) -> Result<Option<(Arc<Table>, Changes)>> {
+    /// `None` if the load has no deletions.
+    pub async fn to_record(&self, writes: &Writes, changes: &Changes) -> Result<Option<Recording>> {
         let rows = filter_record_batch(&self.wanted, &changes.deletes)?;
         if rows.num_rows() == 0 {
             return Ok(None);
         }
-        // Tombstones without their table would pass for those of the next table of its name.
-        let has_owner =
-            |history: &History| history.latest().expect_table(&self.owner.0, Some(self.owner.1)).map(drop);
-        let table = table_or_new(writes, &self.definition, None, has_owner).await?;
+        let (table, creation) = match writes.catalog.known().tables.get(&self.definition.name) {
+            Some(table) => (table.clone(), Vec::new()),
+            None => {
+                let (id, table) = (writes.reserve_table_id().await?, self.definition.clone());
+                let new = NewTombstones { owner_id: self.owner_id, id, table: table.clone() };
+                (Table::new(id, table).into(), vec![Change::CreateTombstones(new.into())])
+            }
+        };
         self.require_fit(&table)?;
-        let (deletes, version) = (vec![false; rows.num_rows()].into(), Some(self.version()));
-        Ok(Some((
-            table,
-            Changes {
-                count: rows.num_rows() as u64,
-                rows,
-                deletes,
-                are_new: None,
-                in_doubt: None,
-                old_rows: None,
-                version,
-                stores_win_ties: false,
-                digest: 0,
-            },
-        )))
+        let deletions = Changes {
+            count: rows.num_rows() as u64,
+            deletes: vec![false; rows.num_rows()].into(),
+            rows,
+            are_new: None,
+            in_doubt: None,
+            old_rows: None,
+            version: Some(self.version()),
+            stores_win_ties: false,
+            digest: 0,
+        };
+        Ok(Some(Recording { table, creation, deletions }))
     }
 
     /// As [`Search::look`].
@@ -159,22 +163,4 @@ pub(crate) async fn has_deleted_row(writes: &Writes, table: &Table, tombstones: 
 /// The id under which a load records its deletions, so that an undo can find them. An attempt that failed may have had other rows.
 pub(crate) fn tombstones_load_id(load_id: &str, digest: u128) -> String {
     format!("{:032x}", xxh3_128(format!("{digest} {load_id}").as_bytes()))
-}
-
-/// The table of this name, which is made so if there is none and the `rule` allows.
-pub(crate) async fn table_or_new(
-    writes: &Writes,
-    table: &Definition,
-    owner: Option<Change>,
-    rule: impl Fn(&History) -> Result<()>,
-) -> Result<Arc<Table>> {
-    if !writes.catalog.known().tables.contains_key(&table.name) {
-        let change =
-            Change::together([Change::CreateTable(table.clone())].into_iter().chain(owner).collect());
-        match writes.catalog.commit_if(change, rule).await {
-            Err(error) if error.code != Code::TableExists => return Err(error),
-            _ => {}
-        }
-    }
-    writes.catalog.known().table(&table.name).cloned()
 }

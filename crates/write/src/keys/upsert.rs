@@ -15,7 +15,7 @@ use ballpark_storage::{conform, primary_key};
 use super::existing::Existing;
 use super::feed::{Changes, placeholder_version, require_room};
 use super::keyed_write::{Decision, KeyedWrite};
-use super::tombstones::{Tombstones, tombstones_load_id};
+use super::tombstones::{Recording, Tombstones, tombstones_load_id};
 use super::values::{keys_of, one_for_each};
 use super::violations::{key_taken, matched_twice};
 use crate::Writes;
@@ -58,7 +58,13 @@ impl<'a> Proposed<'a> {
             stored.push(new);
         }
         let rows = concat_batches(&table.schema, &stored)?;
-        Ok(Decision { leaves: leaves.into(), count: rows.num_rows() as u64, rows })
+        let leaves = leaves.into();
+        Ok(Decision {
+            passes_over: and_not(&is_there, &leaves)?,
+            leaves,
+            count: rows.num_rows() as u64,
+            rows,
+        })
     }
 }
 
@@ -101,10 +107,16 @@ pub(crate) async fn load_changes(
         Some(tombstones) => tombstones.to_record(writes, changes).await?,
         None => None,
     };
-    let recording = to_record.as_ref().map(|(recorded, deletions)| {
+    let recording = to_record.as_ref().map(|Recording { table: recorded, creation, deletions }| {
         let id = terms.load.as_ref().map(|load| tombstones_load_id(&load.id, changes.digest));
         let load = id.map(|id| Identity { id, ..Identity::default() });
-        applying(writes, recorded, deletions, None, Terms { load, ..Terms::default() })
+        applying(
+            writes,
+            recorded,
+            deletions,
+            None,
+            Terms { load, creation: creation.clone(), ..Terms::default() },
+        )
     });
     let recording = recording.transpose()?;
     applying(writes, table, changes, tombstones, terms)?.commit(recording).await
@@ -148,7 +160,7 @@ fn applying<'a>(
             old_rows.require_in(&existing.columns[version.iter().len()..], rows, &leaves)?;
         }
         let rows = filter_record_batch(rows, &and_not(&applies, deletes)?)?;
-        Ok(Decision { leaves, rows, count: *count })
+        Ok(Decision { leaves, passes_over: not(&applies)?, rows, count: *count })
     };
     let terms = Terms { bars_earlier_rows: deletes.true_count() > 0, ..terms };
     let wanted = version.iter().chain(old_rows.iter().flat_map(|it| &it.columns)).copied().collect();

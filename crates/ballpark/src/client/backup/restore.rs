@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::{
     BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, personal_schema_of,
-    require_table_name, staging_name, tombstones_name, tombstones_owner,
+    require_table_name, staging_name, tombstones_name, tombstones_owner, tombstones_staging_key,
 };
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, Loaded, Publish, ReceiptsToRestore, ViewsToRestore,
@@ -136,8 +136,11 @@ async fn restore_from(
     tables.retain(|table| names.is_empty() || is_named(&table.definition.name));
     // Earlier releases allowed some names, time columns and changes of the history's columns that are refused now.
     let mut names = names.to_vec();
+    let keyed = tables.iter().map(|it| &it.definition).filter(|it| !key_names(&it.schema).is_empty());
+    let keyed = HashSet::<String>::from_iter(keyed.map(|it| it.name.clone()));
     let is_misnamed = |BackedUpTable { definition: it, .. }: &BackedUpTable| {
         require_table_name(&it.name).and(require_history_columns(&it.name, Some(&it.schema))).is_err()
+            || tombstones_owner(&it.name).is_some_and(|owner| !keyed.contains(owner))
     };
     for table in tables.iter_mut().filter(|table| is_misnamed(table)) {
         let suffix = if is_staging(&table.definition.name) { "restored" } else { "(restored)" };
@@ -147,7 +150,7 @@ async fn restore_from(
         }
         let old = std::mem::replace(&mut table.definition.name, name.clone());
         names.iter_mut().filter(|it| **it == old).for_each(|it| it.clone_from(&name));
-        let readers = closed.remove(&old);
+        let readers = closed.remove(&old).or_else(|| closed.get(whole_of(&old)).cloned());
         closed.extend(readers.map(|readers| (name, readers)));
     }
     for table in tables.iter_mut().map(|table| &mut table.definition) {
@@ -166,7 +169,7 @@ async fn restore_from(
     }
     // A cluster makes this table for itself, within minutes of starting.
     let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
-    // A feed may go on as soon as its table is there, so the keys that were deleted come before that.
+    // A feed may go on as soon as its table is there, so the keys that were deleted are staged before that.
     let turn = |name: &String| (!may_have_own(name), tombstones_owner(name).is_none());
     tables.sort_by_key(|table| turn(&table.definition.name));
     let time_limits = names.is_empty().then(|| access.take_time_limits()).flatten();
@@ -222,6 +225,15 @@ async fn restore_from(
         };
         // The owner and the retention are changes of their own, which are owed for as long as this is noted.
         let owed = Unfinished::of((&progress.key, &definition.name), None);
+        if let Some(owner) = tables.iter().find(|it| tombstones_name(&it.definition.name) == definition.name)
+        {
+            if !are_in.contains(&owner.definition.name) {
+                stage_tombstones(client, place, table, owner)
+                    .await
+                    .map_err(|it| it.during(&definition.name))?;
+            }
+            continue;
+        }
         if are_in.contains(&definition.name) {
             println!("An earlier run has restored {}.", printable_lines(&definition.name));
             if owed.is_noted(client).await? {
@@ -403,13 +415,39 @@ fn load_id_of(table: &BackedUpTable) -> String {
     format!("{} {identity:016x}", Backup::LOAD_ID)
 }
 
+/// They wait for the load that makes their `owner`, which takes them in the same step.
+async fn stage_tombstones(
+    client: &Client,
+    place: &Place,
+    table: &BackedUpTable,
+    owner: &BackedUpTable,
+) -> Result<()> {
+    let staging = Some(tombstones_staging_key(&load_id_of(owner)));
+    let load = Load { staging, ..load_of(client, table).await? };
+    load_rows(client, &load, place, table, &BTreeMap::new()).await.map(drop)
+}
+
+async fn load_of(client: &Client, table: &BackedUpTable) -> Result<Load> {
+    let definition = &table.definition;
+    let name_of = |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
+    Ok(Load {
+        table: definition.name.clone(),
+        table_id: Some(NO_TABLE),
+        since: Some(client.sources(&definition.name, None).await?.snapshot),
+        shard_key: name_of(definition.shard_key),
+        time_column: name_of(definition.time_column),
+        primary_key: key_names(&definition.schema),
+        load_id: Some(load_id_of(table)),
+        ..Load::default()
+    })
+}
+
 /// Makes the table, with all that lets its loads count once. Returns how many rows it has.
 async fn restore_rows(client: &Client, place: &Place, table: &BackedUpTable) -> Result<u64> {
     let (definition, load_id) = (&table.definition, load_id_of(table));
     for (key, files) in &table.notes {
         make_note(client, &definition.name, key, as_backed_up(&definition.schema, files)).await?;
     }
-    let name_of = |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
     let former = table.former.iter().flat_map(|FormerLoads { table, receipts }| {
         let some = |receipts: &[String]| FormerLoads { table: table.clone(), receipts: receipts.into() };
         receipts.chunks(RECEIPTS_AT_ONCE).map(some).map(ReceiptsToRestore::Former)
@@ -419,16 +457,7 @@ async fn restore_rows(client: &Client, place: &Place, table: &BackedUpTable) -> 
         let path = ["loads", &load_id, "receipts"];
         client.put(&path, &receipts).await?;
     }
-    let load = Load {
-        table: definition.name.clone(),
-        table_id: Some(NO_TABLE),
-        since: Some(client.sources(&definition.name, None).await?.snapshot),
-        shard_key: name_of(definition.shard_key),
-        time_column: name_of(definition.time_column),
-        primary_key: key_names(&definition.schema),
-        load_id: Some(load_id.clone()),
-        ..Load::default()
-    };
+    let load = load_of(client, table).await?;
     let pieces = pieces_of(&table.files);
     if pieces.len() <= 1 {
         return Ok(load_rows(client, &load, place, table, &table.files).await?.rows);
