@@ -22,5 +22,12 @@ ADBC 1.13 was run against a mock server that recorded every call: its headers, i
 | `executemany(sql, [()])` | once | the same bytes |
 | `executemany(sql, None)`, which is how a prepared change with no parameters is run | once | the same bytes |
 
-The driver drops a binding that has no rows before it sends anything. So a server must treat the three alike. To run none would lose an acknowledged change. To refuse them would refuse every prepared
-change with no parameters. Only the driver can mend it. `test_an_empty_iterator_and_one_run_are_the_same_on_the_wire` repeats the recording, and fails once a driver tells them apart.
+The driver drops a binding that has no rows before it sends anything. So a server must treat the three alike. To run none would lose an acknowledged change.
+`test_an_empty_iterator_and_one_run_are_the_same_on_the_wire` repeats the recording, and fails once a driver tells them apart.
+
+**Fix.** Such a call is refused, with its cause, if the change could take anything away: all but an `INSERT` with no `DO UPDATE`, and a `CREATE` with no `OR REPLACE`.
+Only a client whose user agent names ADBC is refused. Other drivers, such as JDBC's, prepare every statement, and would have no way left to run one.
+
+**Test.** `test_PC10_*` expected the call to succeed and do nothing, which no server can give. It now expects the refusal, of four kinds of change, with the rows unchanged.
+
+**Cost.** An ADBC program that prepares such a change with no parameters must use `execute`, or not prepare it. A constant `INSERT` still runs once for an empty iterator.

@@ -78,6 +78,6 @@ The reader now marks a deletion whose row took the key in the same transaction, 
 - **Dropping both records** was rejected. A feed that was cut after the first and is then delivered again would leave that row under its passing key for ever.
 - **Comparing every creation that is deleted later in the load** was rejected. An ordinary feed that is delivered twice would be refused.
 
-**What cannot be told.** If such a transaction is cut across files, the first file's record looks like one that is delivered twice. Nor can an old row always be compared: the record may have no `txId`,
+**What could not be told**, until [most of it was refused](../bugs/a-newcomer-replaced-a-row-that-stayed.md). If such a transaction is cut across files, the first file's record looks like one that is delivered twice. Nor can an old row always be compared: the record may have no `txId`,
 no loaded column may tell the rows apart, or it may be a deletion of PostgreSQL's with no schema. These are among the [limits](../../docs/limits.md#files).
 The cure for all of it is to know the source's primary key, which only Kafka's keys have.

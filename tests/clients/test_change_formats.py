@@ -130,9 +130,13 @@ def test_a_row_may_take_a_key_before_another_has_left_it(feed, changes, wanted):
     ],
     ids=["exchange", "takeover", "newcomer"],
 )
-def test_a_row_that_took_a_key_in_an_earlier_load_is_not_deleted(feed, taking, leaving, wanted, optional):
+def test_a_row_that_took_a_key_in_an_earlier_load_is_not_deleted(feed, cluster, table, taking, leaving, wanted, optional):
     fields = [ID, field("bay", "string", optional=optional)]
     feed(fields, [("c", None, (1, "A")), ("c", None, (2, "B"))], key="bay", txId=1)
+    assert "deferred constraint" in feed(fields, [taking], key="bay", txId=2, check=False)
+    assert cluster.sql(f"SELECT id, bay FROM {table} ORDER BY id") == [[1, "A"], [2, "B"]]
+    # An earlier release let that record in.
+    cluster.sql(f"DELETE FROM {table} WHERE id = 2")
     before = feed(fields, [taking], key="bay", txId=2)
     said = feed(fields, [leaving], key="bay", txId=2, check=False)
     assert "(bay) = (B)" in said and "another id" in said and "deferred constraint" in said

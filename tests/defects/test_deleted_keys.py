@@ -18,7 +18,7 @@ def cluster(module_up: Callable[[str], Cluster]) -> Cluster:
 
 
 def feed(cluster: Cluster, table: str, *changes: Change, load_id: str | None = None, token: str | None = None) -> None:
-    rows = dict(zip(["id", "version", "op"], map(list, zip(*changes))))
+    rows = {name: [it[at] for it in changes] for at, name in enumerate(["id", "version", "op"])}
     ballpark.Client(cluster.urls, token or cluster.token).load(table, rows, load_id=load_id, **BY_VERSION)
 
 

@@ -107,7 +107,6 @@ def test_JU04_rates_that_fill_a_bids_empty_column_do_not_become_texts(up, change
         assert float(cluster.sql("SELECT MAX(rate) FROM private.bid")[0][0]) == 4200
 
 
-@pytest.mark.xfail(reason="JU05")
 def test_JU05_the_advice_for_a_file_of_late_costs_does_not_erase_the_other_columns(up):
     cluster = up(ONE)
     events = write(cluster, "events.csv", "id,lane,revenue,cost", "1,7,1000,800", "2,8,1500,1100")

@@ -177,6 +177,10 @@ def test_an_exchange_of_keys_that_is_cut_in_two_loses_no_row(
     (tmp_path / "1.json").write_text(first)
     (tmp_path / "2.json").write_text(second)
     assert "deferred constraint" in load(tmp_path / "1.json", tmp_path / "2.json", check=False)
+    assert "deferred constraint" in load("-", records=first, check=False)
+    assert cluster.sql(f"SELECT id, bay FROM {table} ORDER BY id") == [[1, "A"], [2, "B"]]
+    # An earlier release let the first record in.
+    cluster.sql(f"DELETE FROM {table} WHERE id = 2")
     load("-", records=first)
     assert "deferred constraint" in load("-", records=second, check=False)
     assert cluster.sql(f"SELECT id, bay FROM {table}") == [[1, "B"]]

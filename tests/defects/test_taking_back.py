@@ -60,7 +60,6 @@ def test_JW01_an_undo_keeps_the_changes_that_its_load_overshadowed(up):
         assert cluster.sql(ROWS) == before
 
 
-@pytest.mark.xfail(reason="JW02")
 def test_JW02_a_deletion_with_a_default_for_a_placeholder_is_not_dropped(up):
     cluster = up("--workers 2")
     flags = ("--format", "debezium", "--primary-key", "id")
@@ -136,7 +135,6 @@ def test_JW08_a_delete_of_all_rows_keeps_the_deleted_keys(up):
     assert cluster.sql(ROWS) == []
 
 
-@pytest.mark.xfail(reason="JW09")
 def test_JW09_N01_a_row_that_passes_through_an_occupied_key_loses_no_other(up):
     cluster = up("--workers 2")
     flags = ("--format", "debezium", "--primary-key", "id", "--whole-deletions")
@@ -171,7 +169,6 @@ def test_JW11_a_delete_with_an_id_that_matches_nothing_succeeds_beside_a_project
     assert outcome(cluster, "DELETE FROM t WHERE x = 50 AND id = 51", statement_id="nothing") is None
 
 
-@pytest.mark.xfail(reason="JW12")
 def test_JW12_a_replacement_by_the_clock_repeats_no_key(up):
     cluster = up("--workers 2 --layout fixed")
     file, milliseconds = cluster.folder / "fresh.parquet", 200

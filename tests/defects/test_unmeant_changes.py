@@ -100,19 +100,22 @@ def test_PC07_ctrl_c_that_meets_a_commit_ends_a_shell_script(up):
     assert "precious" in str(cluster.sql("SHOW TABLES"))
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_PC10_executemany_of_an_empty_iterator_runs_no_change(up):
     cluster = up("--workers 1")
     cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
     options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
     url = cluster.urls[0].replace("http", "grpc")
     with dbapi.connect(url, autocommit=True, db_kwargs=options) as db, db.cursor() as cursor:
-        cursor.executemany("DELETE FROM t WHERE id = 1", iter([]))
-    assert cluster.sql("SELECT id FROM t") == [[1]]
+        for sql in "DELETE FROM t WHERE id = 1", "UPDATE t SET id = 2", "TRUNCATE t", "DROP TABLE t":
+            with pytest.raises(db.Error, match="once or never"):
+                cursor.executemany(sql, iter([]))
+        assert cluster.sql("SELECT id FROM t") == [[1]]
+        cursor.execute("DELETE FROM t WHERE id = 1")
+    assert cluster.sql("SELECT id FROM t") == []
 
 
 def test_an_empty_iterator_and_one_run_are_the_same_on_the_wire():
-    """That is why no server can mend PC10. Once this fails, one can."""
+    """That is why PC10 ends in a refusal. Once this fails, a server can tell the two apart."""
     calls = []
 
     def field(number, content):

@@ -33,7 +33,7 @@ pub use difference::Difference;
 pub use findings::Findings;
 pub use list::{File, Listing, list};
 pub use options::{Format, Options};
-pub use read::debezium::{OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
+pub use read::debezium::{MAY_SHARE_KEY, OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
 pub use reading::Reading;
 pub use store::{Bucket, Found, Places, canonical, is_remote, upload};
 pub use survey::{Depth, Survey, survey};

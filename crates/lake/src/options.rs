@@ -90,6 +90,10 @@ pub struct Options {
     #[arg(skip)]
     #[serde(skip)]
     pub primary_key: Vec<String>,
+    /// Whether the rows take the place of those that have their keys.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub upserts: bool,
     /// The column that says which rows are deletions, if the files are a feed of changes.
     #[arg(skip)]
     #[serde(skip)]
@@ -199,6 +203,17 @@ pub enum MergedNumbers {
 }
 
 impl Options {
+    /// What to do about a column of the table that the source lacks.
+    pub(crate) fn advice_on_a_missing_column(&self) -> &'static str {
+        match self.upserts {
+            true => {
+                "an upsert replaces whole rows, and with --merge-schema would erase their values there; to change \
+                     only some columns, load a table of its own and use UPDATE .. FROM or MERGE"
+            }
+            false => "give --merge-schema to leave it NULL",
+        }
+    }
+
     /// With JSON as VARCHAR. A long load is known by this, so that one which an earlier release began is not loaded twice.
     pub fn in_stored_types(&self) -> serde_json::Value {
         let mut stored = self.clone();

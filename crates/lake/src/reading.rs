@@ -201,7 +201,7 @@ impl Reading {
         match (0..self.columns.len()).find(is_missing) {
             Some(missing) if !self.options.merge_schema && self.declared.is_none() => {
                 let (name, has) = (&self.columns[missing].name, names.join(", "));
-                let advice = "give --merge-schema to leave it NULL";
+                let advice = self.options.advice_on_a_missing_column();
                 let message = format!("the table's column {name:?} is missing; the file has {has}; {advice}");
                 Err(Error::user(Code::SchemaMismatch, message))
             }

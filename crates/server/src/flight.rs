@@ -228,8 +228,13 @@ impl FlightSqlService for Flight {
     ) -> Result<i64, Status> {
         let mut prepared = Prepared::read(&command.prepared_statement_handle)?;
         let Some(literals) = parameters(request.get_mut()).await? else { return Ok(0) };
+        let has_none = literals.is_empty();
         prepared.literals = literals;
-        self.update(&prepared.bound()?, request).await
+        let sql = prepared.bound()?;
+        if has_none {
+            require_meant(&sql, &request).map_err(status)?;
+        }
+        self.update(&sql, request).await
     }
 
     async fn do_action_close_prepared_statement(
@@ -307,6 +312,25 @@ fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Statu
         None => Ok(precision),
     };
     SETTINGS.iter().try_fold(usual, set).map_err(status)
+}
+
+/// ADBC sends an empty iterator of parameters just as it sends one run with none. Neither can be assumed of a change that
+/// may take rows away. Other drivers prepare every statement, and mean it.
+fn require_meant(sql: &str, request: &Upload) -> Result<(), Error> {
+    let agent = request.metadata().get("user-agent").and_then(|agent| agent.to_str().ok());
+    let words = Vec::from_iter(text::first_words(sql));
+    let has = |word: &str| words.iter().any(|it| it == word);
+    let only_adds = match text::verb(sql).as_str() {
+        "INSERT" => !has("UPDATE"),
+        "CREATE" => !has("REPLACE"),
+        _ => !text::changes_tables(sql),
+    };
+    if only_adds || !agent.is_some_and(|agent| agent.contains("ADBC")) {
+        return Ok(());
+    }
+    let message = "ADBC sends a prepared change with no parameters alike whether it is to run once or never, so it was \
+                   not run; run it with execute, or without preparing it";
+    Err(Error::user(Code::BadRequest, message))
 }
 
 fn not_one_row() -> Status {

@@ -88,11 +88,14 @@ impl ObjectCutter {
                 text.extend_from_slice(row.as_bytes());
                 return Ok(true);
             }
-            if !self.cut(text)? {
+            let has_more = self.cut(text)?;
+            let Some(records) = &mut self.records else { return Ok(has_more) };
+            let rows =
+                if has_more { records.rows_of(&text.split_off(start))? } else { records.last_rows()? };
+            if !has_more && rows.is_empty() {
                 return Ok(false);
             }
-            let Some(records) = &mut self.records else { return Ok(true) };
-            self.waiting = records.rows_of(&text.split_off(start))?.into_iter();
+            self.waiting = rows.into_iter();
         }
     }
 

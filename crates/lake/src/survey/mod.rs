@@ -160,7 +160,7 @@ fn survey_to(
         && listing.is_table()
         && !options.merge_schema
     {
-        let advice = "give --merge-schema to leave it NULL";
+        let advice = options.advice_on_a_missing_column();
         let message = format!("the table's column {:?} is missing from the source; {advice}", column.name);
         return Err(Error::user(Code::SchemaMismatch, message));
     }

@@ -248,7 +248,7 @@ impl Writes {
             let (start, mut others) = (revisions[first].version - 1, standing(&revisions[first..]));
             others.retain(|it| it.version != load.version);
             let without = Without {
-                load: load,
+                load,
                 start,
                 before: &self.segments_before(table, start + 1).await?,
                 others: &others,

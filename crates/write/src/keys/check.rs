@@ -3,6 +3,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Change, Definition, History, NO_TABLE, Snapshot, Stored, Table, is_staging};
@@ -21,7 +22,7 @@ use super::violations::{key_taken, key_twice, null_key};
 use crate::Writes;
 use crate::access::Writer;
 use crate::amend::{Search, same_table};
-use crate::load::Replacing;
+use crate::load::Replaced;
 use crate::transaction::DraftCommit;
 
 /// The rows of a load, and how much of their table they are known to share no key with.
@@ -30,7 +31,7 @@ pub struct KeyCheck<'a> {
     /// `None` if there is no key to check.
     new: Option<Table>,
     load_id: String,
-    replacing: Option<Replacing>,
+    replacing: Option<Replaced>,
     compared: Compared,
     /// Present from the first look at a table on.
     claimant: Option<Claimant<'a>>,
@@ -112,7 +113,7 @@ impl<'a> KeyCheck<'a> {
     }
 
     /// The keys of the rows that the load replaces are free.
-    pub fn replacing(self, replacing: Option<Replacing>) -> Self {
+    pub fn replacing(self, replacing: Option<Replaced>) -> Self {
         Self { replacing, ..self }
     }
 
@@ -150,11 +151,7 @@ impl<'a> KeyCheck<'a> {
                 return Ok(Some(snapshot.mark_of(&new.name)));
             }
             let old = self.compared.rest_of(table, &history);
-            match &self.replacing {
-                None => require_disjoint(self.writes, new, &old, None).await?,
-                Some(Replacing::Where(gone)) => require_disjoint(self.writes, new, &old, Some(gone)).await?,
-                Some(Replacing::All) => {}
-            }
+            require_disjoint(self.writes, new, &old, self.replacing.as_ref()).await?;
         }
         Ok(Some(snapshot.mark_of(&new.name)))
     }
@@ -272,20 +269,26 @@ async fn require_free(
     taken.map_or(Ok(()), |&key| Err(key_taken(&table.name, keys, key as usize)))
 }
 
-/// Fails if a key is in both. The rows of `old` for which `gone` holds do not count.
-async fn require_disjoint(writes: &Writes, new: &Table, old: &Table, gone: Option<&str>) -> Result<()> {
-    if new.rows() == 0 || old.rows() == 0 {
+/// Fails if a key is in both. The rows of `old` that are `replaced` do not count.
+async fn require_disjoint(
+    writes: &Writes,
+    new: &Table,
+    old: &Table,
+    replaced: Option<&Replaced>,
+) -> Result<()> {
+    let gone = replaced.map(|it| it.condition.as_ref());
+    if new.rows() == 0 || old.rows() == 0 || gone == Some(None) {
         return Ok(());
     }
     let arriving = Table { name: format!("new {}", new.name), ..new.clone() };
-    let staying = gone.map_or(String::new(), |gone| format!(" WHERE ({gone}\n) IS NOT TRUE"));
+    let staying = gone.flatten().map_or(String::new(), |gone| format!(" WHERE ({gone}\n) IS NOT TRUE"));
     let (keys, from, with) = (key_list(new), quoted(&arriving.name), quoted(&old.name));
     let equal =
         key_names(&new.schema).iter().map(|name| format!("a.{0} = b.{0}", quoted(name))).join(" AND ");
     let sql = format!(
         "SELECT a.* FROM (SELECT {keys} FROM {from}) AS a JOIN (SELECT {keys} FROM {with}{staying}) AS b ON {equal}"
     );
-    first_row(writes, sql, vec![arriving, old.clone()])
+    first_row_at(writes, sql, vec![arriving, old.clone()], replaced.map_or_else(SystemTime::now, |it| it.now))
         .await?
         .map_or(Ok(()), |key| Err(key_taken(&old.name, &key, 0)))
 }
@@ -318,11 +321,20 @@ pub(super) async fn first_row(
     sql: String,
     tables: Vec<Table>,
 ) -> Result<Option<RecordBatch>> {
+    first_row_at(writes, sql, tables, SystemTime::now()).await
+}
+
+async fn first_row_at(
+    writes: &Writes,
+    sql: String,
+    tables: Vec<Table>,
+    now: SystemTime,
+) -> Result<Option<RecordBatch>> {
     let tables = tables.into_iter().map(|table| (table.name.clone(), Arc::new(table))).collect();
     let known = writes.catalog.known();
     let snapshot = Snapshot { tables, views: Arc::default(), ..known.without_projections() };
     let plan = blocking(move || {
-        ballpark_plan::plan_exactly(&format!("{sql} LIMIT 1"), &snapshot, "it checks a key")
+        ballpark_plan::plan_exactly_at(&format!("{sql} LIMIT 1"), &snapshot, "it checks a key", now)
     });
     let rows = writes.run_exactly(&plan.await?, &known).await?;
     Ok(Some(rows).filter(|rows| rows.num_rows() > 0))

@@ -3,11 +3,13 @@
 use std::cmp::Ordering;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, make_comparator};
-use arrow::compute::{SortOptions, cast, concat_batches, filter_record_batch, not, take, take_record_batch};
+use arrow::compute::{
+    SortOptions, cast, concat_batches, filter, filter_record_batch, not, take, take_record_batch,
+};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema, SchemaRef};
 use ballpark_catalog::{Definition, Privilege, Table};
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
+use ballpark_lake::{MAY_SHARE_KEY, OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
 use ballpark_memory::rows_within;
 use ballpark_replication::ingest::digest;
 use ballpark_scheduler::pool::blocking;
@@ -16,6 +18,7 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use itertools::Itertools;
 
+use super::newcomers::Newcomers;
 use super::old_rows::{OldRows, Operation};
 use super::values::{keys_of, one_for_each, require_distinct};
 
@@ -91,6 +94,8 @@ pub struct Changes {
     pub(super) in_doubt: Option<BooleanArray>,
     /// For a load that [compares its deletions](Upsert::compares_deletions), if they have anything to compare.
     pub(super) old_rows: Option<OldRows>,
+    /// For such a load, if it has any.
+    pub(super) newcomers: Option<Newcomers>,
     /// The table's column of versions.
     pub(super) version: Option<usize>,
     /// Whether a deletion leaves a row that has its own version.
@@ -125,12 +130,21 @@ impl Changes {
         }
         let (table, upsert) = (table.clone(), upsert.clone());
         blocking(move || {
-            let (rows, operations) = with_operations(batches, &table, &upsert)?;
+            let (rows, mut operations) = with_operations(batches, &table, &upsert)?;
+            let is_change =
+                BooleanArray::from(operations.iter().map(|it| *it != Operation::MayShareKey).collect_vec());
+            let are_newcomers = filter(&Newcomers::among(&rows, &operations, &table)?, &is_change)?;
+            let (rows, are_newcomers) = (filter_record_batch(&rows, &is_change)?, are_newcomers.as_boolean());
+            operations.retain(|it| *it != Operation::MayShareKey);
+            let compared = Some(compared_columns(&rows, are_newcomers, &upsert)).filter(|it| !it.is_empty());
+            let newcomers =
+                compared.map(|columns| Newcomers::of((&rows, &operations), are_newcomers, columns, &table));
             let deletes = BooleanArray::from(operations.iter().map(|it| it.deletes()).collect_vec());
             let are_new = upsert.mirrors.then(|| new_keys(&rows, &deletes, &table)).transpose()?;
             let compared = compared_columns(&rows, &deletes, &upsert);
             Ok(Self {
                 are_new,
+                newcomers: newcomers.transpose()?,
                 ..Self::latest(rows, (deletes, &operations), version, compared, &table, &upsert)?
             })
         })
@@ -188,19 +202,30 @@ impl Changes {
         let rows = take_record_batch(&rows, &chosen)?;
         // It differs from the digest of a plain load of the same rows, and of one that deletes others of them.
         let digest = digest(&rows)? + digest(&filter_record_batch(&rows, &deletes)?)? + 1;
-        Ok(Self { rows, deletes, are_new: None, in_doubt, old_rows, version, stores_win_ties, count, digest })
+        Ok(Self {
+            rows,
+            deletes,
+            are_new: None,
+            in_doubt,
+            old_rows,
+            newcomers: None,
+            version,
+            stores_win_ties,
+            count,
+            digest,
+        })
     }
 }
 
-/// The table's columns in which some deletion tells of its row. One with a default may merely have been left out.
-fn compared_columns(rows: &RecordBatch, deletes: &BooleanArray, upsert: &Upsert) -> Vec<usize> {
+/// The table's columns in which one of the `chosen` rows has a value. One with a default may merely have been left out.
+fn compared_columns(rows: &RecordBatch, chosen: &BooleanArray, upsert: &Upsert) -> Vec<usize> {
     let (table, Upsert { version_column, operation_column, .. }) = (rows.schema_ref(), upsert);
     let mut others = primary_key(table);
     others.extend(version_column.iter().chain(operation_column).filter_map(|name| find_column(table, name)));
     let tells = |at: &usize| {
         !others.contains(at)
             && ColumnDefault::of(table.field(*at)).is_none_or(|it| it == ColumnDefault::NULL)
-            && deletes.values().set_indices().any(|row| rows.column(*at).is_valid(row))
+            && chosen.values().set_indices().any(|row| rows.column(*at).is_valid(row))
     };
     (0..rows.num_columns()).filter(|at| upsert.compares_deletions && tells(at)).collect()
 }
@@ -274,6 +299,7 @@ fn operations_in(column: &ArrayRef, name: &str, upsert: &Upsert) -> Result<Vec<O
         match word {
             Some("c") => return Ok(Operation::Create),
             Some(PASSES_THROUGH) if upsert.compares_deletions => return Ok(Operation::PassThrough),
+            Some(MAY_SHARE_KEY) if upsert.compares_deletions => return Ok(Operation::MayShareKey),
             _ if is_among(&STORES) => return Ok(Operation::Store),
             _ if is_among(&DELETES) => return Ok(Operation::Delete),
             _ => {}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use ballpark_catalog::{Snapshot, Table};
+use ballpark_catalog::{Change, Snapshot, Table};
 use ballpark_error::Result;
 use ballpark_replication::ingest::Loaded;
 use ballpark_storage::{DeletedRows, primary_key};
@@ -88,7 +88,9 @@ impl<'a> KeyedWrite<'a> {
                     companion.amendment.as_companion(&basis).await
                 };
                 let (basis, parts) = tokio::try_join!(self.prepare(), preparing)?;
-                let beside = companion.as_ref().filter(|_| !parts.is_empty()).map(|it| &it.found);
+                // Nothing can have been found in a table that this entry makes.
+                let beside = companion.as_ref().filter(|_| matches!(parts.first(), Some(Change::Write(_))));
+                let beside = beside.map(|it| &it.found);
                 let is_current = |snapshot: &Snapshot, _: &Table| {
                     self.found.is_current(snapshot) && beside.is_none_or(|it| it.is_current(snapshot))
                 };

@@ -6,6 +6,7 @@
 //! - `check`: loads that only add rows, and ALTER TABLE.
 //! - `upsert`: ON CONFLICT, and loads that replace or delete rows by their keys. `feed` reads such a load, and `tombstones` keeps
 //!   the versions at which keys were deleted.
+//! - `old_rows`, `newcomers`: what a feed of Debezium's must find under its keys.
 //! - `keyed_write`: the attempts to commit either.
 //! - `merge`: statements whose query has found the rows that they change.
 
@@ -14,6 +15,7 @@ mod existing;
 mod feed;
 mod keyed_write;
 mod merge;
+mod newcomers;
 mod old_rows;
 mod tombstones;
 mod upsert;

@@ -23,6 +23,8 @@ pub(super) enum Operation {
     Delete,
     /// It deletes a row that was created in the same transaction of the source.
     PassThrough,
+    /// It changes nothing, and says that the transaction which created the key's row may go on in another file.
+    MayShareKey,
 }
 
 impl Operation {
@@ -94,7 +96,7 @@ impl OldRows {
 }
 
 /// Names the first column in which a row of `left` and one of `right` both have a value, and not the same.
-fn difference(
+pub(super) fn difference(
     left: &RecordBatch,
     right: &[ArrayRef],
 ) -> Result<impl Fn(usize, usize) -> Option<String> + use<>> {

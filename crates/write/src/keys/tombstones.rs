@@ -90,6 +90,7 @@ impl Tombstones {
             are_new: None,
             in_doubt: None,
             old_rows: None,
+            newcomers: None,
             version: Some(self.version()),
             stores_win_ties: false,
             digest: 0,

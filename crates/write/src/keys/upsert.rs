@@ -1,5 +1,6 @@
 //! What an upsert makes of the rows that have its keys, be it a statement or a load.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
@@ -11,6 +12,7 @@ use ballpark_exact::{bytes_to_send, checked_rows};
 use ballpark_plan::UpsertPlan;
 use ballpark_replication::ingest::{Identity, Loaded};
 use ballpark_storage::{conform, primary_key};
+use itertools::Itertools;
 
 use super::existing::Existing;
 use super::feed::{Changes, placeholder_version, require_room};
@@ -125,7 +127,9 @@ pub(crate) async fn load_changes(
 fn applying<'a>(
     writes: &'a Writes,
     table: &'a Arc<Table>,
-    Changes { rows, deletes, are_new, in_doubt, old_rows, version, stores_win_ties, count, .. }: &'a Changes,
+    Changes {
+        rows, deletes, are_new, in_doubt, old_rows, newcomers, version, stores_win_ties, count, ..
+    }: &'a Changes,
     tombstones: Option<Tombstones>,
     terms: Terms,
 ) -> Result<KeyedWrite<'a>> {
@@ -142,6 +146,10 @@ fn applying<'a>(
             .map_or(is_older.values().clone(), |known| is_older.values() & known.inner())
             .into())
     };
+    let compared =
+        old_rows.iter().flat_map(|it| &it.columns).chain(newcomers.iter().flat_map(|it| &it.columns));
+    let wanted = version.iter().chain(compared).copied().unique().collect_vec();
+    let places: HashMap<_, _> = wanted.iter().copied().zip(0usize..).collect();
     let decide = move |existing: &Existing, deleted: Option<&Existing>| {
         let is_there = existing.is_there();
         if let Some(key) =
@@ -156,13 +164,13 @@ fn applying<'a>(
         }
         let applies = and_not(&not(&is_late)?, &was_deleted_since)?;
         let leaves = and(&applies, &is_there)?;
-        if let Some(old_rows) = old_rows {
-            old_rows.require_in(&existing.columns[version.iter().len()..], rows, &leaves)?;
-        }
+        let found =
+            |columns: &[usize]| columns.iter().map(|it| existing.columns[places[it]].clone()).collect_vec();
+        old_rows.iter().try_for_each(|it| it.require_in(&found(&it.columns), rows, &leaves))?;
+        newcomers.iter().try_for_each(|it| it.require_alone_in(&found(&it.columns), &leaves))?;
         let rows = filter_record_batch(rows, &and_not(&applies, deletes)?)?;
         Ok(Decision { leaves, passes_over: not(&applies)?, rows, count: *count })
     };
     let terms = Terms { bars_earlier_rows: deletes.true_count() > 0, ..terms };
-    let wanted = version.iter().chain(old_rows.iter().flat_map(|it| &it.columns)).copied().collect();
     KeyedWrite::new(writes, table, (rows, wanted), tombstones, terms, Box::new(decide))
 }

@@ -45,6 +45,20 @@ pub fn key_of_another_row(keys: &RecordBatch, row: usize, column: &str) -> Error
     )
 }
 
+/// `column` is one in which the newcomer differs from the row that has the key.
+pub fn key_shared(keys: &RecordBatch, row: usize, column: &str) -> Error {
+    let key = spelled(keys, row);
+    Error::user(
+        Code::BadValue,
+        format!(
+            "a record gives a new row the key {key}, but the row with that key has another {column}, so nothing was loaded; \
+             under a deferred constraint the source may still have that row, so load all the records of this transaction from \
+             one file, with their schemas or --whole-deletions, or give this table the source's primary key; if the records \
+             were loaded before, or the row is out of date, DELETE it and load again"
+        ),
+    )
+}
+
 pub fn null_key(table: &str, column: &str) -> Error {
     let table = staged_for(table);
     Error::user(

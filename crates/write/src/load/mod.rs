@@ -43,6 +43,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 pub use self::import::Import;
 pub(crate) use self::import::{Imports, routes as worker_routes};
+pub(crate) use self::publish::Replaced;
 pub use self::publish::{Publish, Replacing};
 pub(crate) use self::replace::replace_table;
 pub use self::request::LoadRequest;

@@ -57,12 +57,19 @@ pub enum Replacing {
     Where(String),
 }
 
-impl Replacing {
-    fn condition(&self) -> Option<&str> {
-        match self {
-            Self::All => None,
-            Self::Where(condition) => Some(condition),
-        }
+/// The same, with the one time that `now()` means wherever the condition is planned.
+#[derive(Clone)]
+pub(crate) struct Replaced {
+    /// `None` for all rows.
+    pub condition: Option<String>,
+    pub now: SystemTime,
+}
+
+impl Replaced {
+    fn from_now(replacing: &Replacing) -> Self {
+        let condition =
+            if let Replacing::Where(condition) = replacing { Some(condition.clone()) } else { None };
+        Self { condition, now: SystemTime::now() }
     }
 }
 
@@ -127,10 +134,9 @@ impl Writes {
                 confirmed: Default::default(),
             };
             self.verify_staged(&publication.staging).await?;
-            if let Some(Replacing::Where(condition)) = &replacing
-                && !allow_outside_range
-            {
-                self.require_within_range(&publication, condition).await?;
+            let replaced = replacing.as_ref().map(Replaced::from_now);
+            if let Some(replaced) = replaced.as_ref().filter(|_| !allow_outside_range) {
+                self.require_within_range(&publication, replaced).await?;
             }
             self.require_writer(Some(writer), table)?;
             let staged = Vec::from_iter(snapshot.table(&publication.staging)?.segments.iter().cloned());
@@ -142,14 +148,14 @@ impl Writes {
             // The keys are among the columns that the table has already.
             let keyed = alteration.as_ref().map_or(&wanted, |it| &it.table);
             let mut keys =
-                KeyCheck::of_load(self, keyed, &load_id, &staged).await?.replacing(replacing.clone());
+                KeyCheck::of_load(self, keyed, &load_id, &staged).await?.replacing(replaced.clone());
             loop {
                 let keys_checked_at = keys.catch_up().await?;
                 let publication =
                     Publication { table: wanted.clone(), keys_checked_at, ..publication.clone() };
                 let ending = Ending { publication, alteration: alteration.clone(), writer, cancellation };
-                let outcome = match &replacing {
-                    Some(replacing) => self.replace(ending, replacing).await,
+                let outcome = match &replaced {
+                    Some(replaced) => self.replace(ending, replaced).await,
                     None => self.append_staged(&ending).await,
                 };
                 match outcome {
@@ -206,7 +212,7 @@ impl Writes {
     }
 
     /// It only appends if there is no table at the very moment that it lands.
-    async fn replace(&self, mut ending: Ending<'_>, replacing: &Replacing) -> Result<bool> {
+    async fn replace(&self, mut ending: Ending<'_>, replaced: &Replaced) -> Result<bool> {
         let name = ending.publication.table.name.clone();
         if ending.publication.table_id.is_none() {
             ending.publication.table_id = Some(NO_TABLE);
@@ -220,15 +226,15 @@ impl Writes {
             }
         }
         let Ending { publication, alteration, writer, cancellation } = ending;
-        let (condition, mut snapshot) = (replacing.condition(), self.catalog.latest().await?);
+        let mut snapshot = self.catalog.latest().await?;
         if let Some(alteration) = &alteration {
             alteration.check(&snapshot)?;
             snapshot = snapshot.after(&Change::Alter(alteration.clone().into())).into();
         }
-        let plan = self.plan_delete_from(&quoted(&name), condition, snapshot).await?;
+        let plan = self.plan_delete_from(&quoted(&name), replaced, snapshot).await?;
         let terms = Terms {
             publication: Some(publication),
-            forgets_files: condition.is_none(),
+            forgets_files: replaced.condition.is_none(),
             writer: Some(Writer::of_load(writer, &name, &[Privilege::Delete])),
             alteration,
             cancellation: cancellation.clone(),
@@ -238,10 +244,11 @@ impl Writes {
     }
 
     /// A staged row outside the range would be added beside the table's own version of it, which is not deleted.
-    async fn require_within_range(&self, publication: &Publication, condition: &str) -> Result<()> {
+    async fn require_within_range(&self, publication: &Publication, replaced: &Replaced) -> Result<()> {
+        let Some(condition) = &replaced.condition else { return Ok(()) };
         // The condition may qualify its columns by the name of the real table.
         let staged = format!("{} AS {}", quoted(&publication.staging), quoted(&publication.table.name));
-        let plan = self.plan_delete_from(&staged, Some(condition), self.catalog.latest().await?).await?;
+        let plan = self.plan_delete_from(&staged, replaced, self.catalog.latest().await?).await?;
         let outside = count_unmatched(self, &plan).await?;
         if outside == 0 {
             return Ok(());
@@ -290,21 +297,25 @@ impl Writes {
     }
 
     pub(crate) async fn plan_deletion(&self, table: &str, condition: Option<&str>) -> Result<CorrectionPlan> {
-        self.plan_delete_from(&quoted(table), condition, self.catalog.latest().await?).await
+        let deleted = Replaced { condition: condition.map(String::from), now: SystemTime::now() };
+        self.plan_delete_from(&quoted(table), &deleted, self.catalog.latest().await?).await
     }
 
     /// `from` is SQL, and may have an alias.
     async fn plan_delete_from(
         &self,
         from: &str,
-        condition: Option<&str>,
+        &Replaced { ref condition, now }: &Replaced,
         snapshot: Arc<Snapshot>,
     ) -> Result<CorrectionPlan> {
-        let condition = condition.map_or(String::new(), |condition| format!(" WHERE {condition}"));
+        let condition = condition.as_ref().map_or(String::new(), |condition| format!(" WHERE {condition}"));
         // This is the cluster's own work, which no user's limits or grants hold back.
         let sql = format!("DELETE FROM {from}{condition}");
         let has_subquery =
             || Error::user(Code::Unsupported, "the condition of a replacement cannot have a subquery");
+        let mut admin = Caller::new(&self.name, Role::Admin);
+        admin.clock.now = Some(now);
+        let snapshot = snapshot.seen_by(Arc::new(admin.clone()), snapshot.clone());
         let planning = move || {
             ballpark_sql::afford_tokens(&sql)?;
             // The writer may not be an admin, so not even an error may tell of another table.
@@ -316,9 +327,9 @@ impl Writes {
             if tables > 1 {
                 return Err(has_subquery());
             }
-            ballpark_plan::plan_avoiding(&Default::default(), &sql, &snapshot, SystemTime::now())
+            ballpark_plan::plan_avoiding(&Default::default(), &sql, &snapshot, now)
         };
-        match self.plan_aside(&Caller::new(&self.name, Role::Admin), planning).await? {
+        match self.plan_aside(&admin, planning).await? {
             Statement::Write(ref write) if let Write::Correct(plan) = &**write => Ok(plan.clone()),
             _ => Err(has_subquery()),
         }

@@ -100,7 +100,8 @@ impl Writes {
             };
             match outcome {
                 Err(error)
-                    if error.code == Code::TableChanged && shape(&self.catalog.known()) != shape(&known) =>
+                    if [Code::TableChanged, Code::TableExists].contains(&error.code)
+                        && shape(&self.catalog.known()) != shape(&known) =>
                 {
                     cancellation.abort_commit()
                 }

@@ -159,10 +159,13 @@ impl Target {
 
     async fn list(&self) -> Result<Arc<Listing>> {
         let (sources, options) = (self.sources.clone(), self.reading.clone());
-        spawn_blocking(move || ballpark_lake::list(&sources, &options))
-            .await
-            .map_err(Error::bug)?
-            .map(Arc::new)
+        let list = move || ballpark_lake::list(&sources, &options);
+        let mut listing = spawn_blocking(list).await.map_err(Error::bug)??;
+        // Of an upsert's rows with one key the last counts. A pipe's name says nothing of its place.
+        if self.upsert().is_some() && listing.files.iter().all(|file| file.copy_of.is_none()) {
+            listing.files.sort_by(|a, b| a.name().cmp(b.name()));
+        }
+        Ok(Arc::new(listing))
     }
 }
 
@@ -301,6 +304,7 @@ impl Job<'_> {
         let operations = self.target.upsert().and_then(|it| it.operation_column);
         (options.operation_column, options.whole_deletions) =
             (operations.clone(), self.target.whole_deletions);
+        options.upserts = self.target.upsert().is_some();
         options.version_column.clone_from(&self.target.version_column);
         let expected =
             table.clone().map(|table| operations.iter().fold(table, |it, name| with_text_column(&it, name)));

@@ -150,6 +150,20 @@ impl Job<'_> {
         outcome
     }
 
+    /// For a load of no rows. An export that has failed leaves such a file, while a Delta or Iceberg table is empty by a commit.
+    async fn require_no_emptying(&self, Load { table, load_id, .. }: &Load) -> Result<()> {
+        if !matches!(self.replacing, Some(Replacing::All)) || self.listing.is_table() {
+            return Ok(());
+        }
+        let had = self.client.sources(table, load_id.as_deref()).await?;
+        if had.table_id.is_none() || had.has_load || !self.has_row_where("TRUE").await? {
+            return Ok(());
+        }
+        let message =
+            format!("there are no rows to load, so {table} was not replaced; to empty it, use TRUNCATE");
+        Err(Error::user(Code::NoRows, message))
+    }
+
     /// A sync that was killed or overtaken may have left some, of files that the table has had since. So may a load
     /// whose new columns another has brought since.
     async fn drop_spare_parts(&self) -> Result<()> {
@@ -216,6 +230,9 @@ impl Courier<'_> {
             if staged.files.iter().ne(&wanted) {
                 return Err(run_twice());
             }
+            if staged.digest == 0 {
+                self.job.require_no_emptying(&load).await?;
+            }
             let (load_id, new_files_only) = (load.load_id.clone().unwrap_or_default(), load.new_files_only);
             let publish = Publish {
                 staging: key,
@@ -242,8 +259,14 @@ impl Courier<'_> {
             // Another command has put the same rows in, so these are spare.
             Ok(loaded) if loaded.repeated => discard().await.map(|()| loaded),
             Err(error)
-                if [Code::LoadIdReused, Code::DuplicateKey, Code::NullKey, Code::OutsideRange]
-                    .contains(&error.code) =>
+                if [
+                    Code::LoadIdReused,
+                    Code::DuplicateKey,
+                    Code::NullKey,
+                    Code::OutsideRange,
+                    Code::NoRows,
+                ]
+                .contains(&error.code) =>
             {
                 discard().await.and(Err(error))
             }

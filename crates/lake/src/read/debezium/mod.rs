@@ -24,6 +24,9 @@ use crate::{Options, bad_file};
 pub const OPERATION_COLUMN: &str = "__op";
 /// The operation of a row that leaves a key which it took in the same transaction. Whichever row had the key before still has it.
 pub const PASSES_THROUGH: &str = "passes_through";
+/// The operation of a row that changes nothing, and follows a file's records. Its key has been taken in the last transaction,
+/// which may go on in another file. So whichever row had the key before may still have it.
+pub const MAY_SHARE_KEY: &str = "may_share_key";
 /// A column whose name begins so has a field of each record's `source`.
 pub const SOURCE_PREFIX: &str = "source.";
 
@@ -43,7 +46,7 @@ struct Record<'a> {
 }
 
 /// Which values of its old row a deletion has, besides its key and its version. The table's row must have them too.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Told {
     Nothing,
     /// Those that cannot be placeholders.
@@ -104,15 +107,25 @@ impl Debezium {
             self.first_transaction = transaction.map(String::from);
         }
         let is_move = rows.len() > 1;
-        self.spare_taken_keys(&mut rows, transaction)?;
+        let old_row_tells = before.as_ref().map_or(Told::Nothing, |old| self.told(old, is_move, &source));
+        self.spare_taken_keys(&mut rows, transaction, old_row_tells)?;
         let passes = rows.iter().any(|(op, _)| *op == PASSES_THROUGH);
         let is_compared =
             transaction.is_some() && (is_move || passes || transaction == self.first_transaction.as_deref());
-        let told = before
-            .as_ref()
-            .filter(|_| is_compared)
-            .map_or(Told::Nothing, |old| self.told(old, is_move, &source));
+        let told = if is_compared { old_row_tells } else { Told::Nothing };
         rows.into_iter().map(|(op, row)| self.row(op, row, told, &source)).collect()
+    }
+
+    /// Those that follow the last record. They are given only once.
+    pub fn last_rows(&mut self) -> Result<Vec<String>> {
+        let (transaction, taken) = std::mem::take(&mut self.taken);
+        let takers = taken.values().filter(|taker| transaction.is_some() && !taker.has_displaced);
+        let row = |taker: &Taker| {
+            let mut row: Members = serde_json::from_str(&taker.row).map_err(Error::bug)?;
+            row.0.retain(|(name, _)| self.is_key(&name.0));
+            self.row(MAY_SHARE_KEY, &row, Told::Nothing, &Members::default())
+        };
+        takers.map(row).collect()
     }
 
     /// Another row may have the old row's key, from another file or from before the transaction.
@@ -187,11 +200,13 @@ impl Debezium {
     }
 
     /// Under a deferred constraint a row may take a key before another has left it, as when two exchange theirs. The one that
-    /// then leaves must not delete it.
+    /// then leaves must not delete it. If its old row has `told` nothing, it passes for the newcomer, and the coordinator
+    /// refuses the load if another had the key.
     fn spare_taken_keys(
         &mut self,
         rows: &mut Vec<(&str, &Members)>,
         transaction: Option<&str>,
+        told: Told,
     ) -> Result<()> {
         if transaction != self.taken.0.as_deref() {
             self.taken = (transaction.map(String::from), HashMap::new());
@@ -208,7 +223,9 @@ impl Debezium {
                         .insert(key, Taker { row, has_displaced: taker.is_some_and(|it| it.has_displaced) });
                 }
             } else if let Some(taker) = taker {
-                if self.is_another_row(row, &serde_json::from_str(&taker.row).map_err(Error::bug)?) {
+                if told != Told::Nothing
+                    && self.is_another_row(row, &serde_json::from_str(&taker.row).map_err(Error::bug)?)
+                {
                     self.taken.1.insert(key, Taker { has_displaced: true, ..taker });
                     continue;
                 }
