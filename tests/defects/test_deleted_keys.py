@@ -84,7 +84,9 @@ def test_a_backup_gives_a_table_its_deleted_keys_and_no_other_table(cluster: Clu
     assert (rows(cluster, "saved_again"), rows(cluster, "saved_again (deleted keys)")) == ({}, {1: 5, 2: 6})
 
 
-@pytest.mark.parametrize(("table", "action"), [("nothing", "NOTHING"), ("unless", "UPDATE SET version = 7 WHERE FALSE")])
+@pytest.mark.parametrize(
+    ("table", "action"), [("nothing", "NOTHING"), ("unless", "UPDATE SET version = 7 WHERE FALSE")]
+)
 def test_an_undo_loses_no_statement_that_its_rows_kept_out(cluster: Cluster, table: str, action: str) -> None:
     table = f"kept_out_{table}"
     feed(cluster, table, (1, 5, "c"), load_id="first")

@@ -249,7 +249,7 @@ impl<'a> Amendment<'a> {
         if !write.changes_anything() && !has_other_parts {
             // It may have found nothing only because of an earlier attempt, which is not safe yet.
             self.writes.witness_load(basis.snapshot.version).await?;
-            return Ok(Some(Loaded { rows: 0, snapshot: basis.snapshot.version, repeated: false }));
+            return Ok(Some(Loaded::new(0, basis.snapshot.version)));
         }
         let writer =
             self.terms.writer.as_ref().filter(|_| !write.added.is_empty() || !self.companion.is_empty());
@@ -261,7 +261,7 @@ impl<'a> Amendment<'a> {
         }
         if let Some(draft) = self.terms.into_draft.clone() {
             self.leave_in(&draft, &basis.table, &basis.snapshot.after(&write)).await?;
-            return Ok(Some(Loaded { rows: self.rows, snapshot: basis.snapshot.version, repeated: false }));
+            return Ok(Some(Loaded::new(self.rows, basis.snapshot.version)));
         }
         self.give_way().await;
         let change = self.with_other_parts(write, pass_over).await?;
@@ -283,7 +283,7 @@ impl<'a> Amendment<'a> {
                 self.claimant.end_claim();
                 self.draft.iter().for_each(DraftCommit::mark_committed);
                 self.writes.witness_load(snapshot).await?;
-                Ok(Some(Loaded { rows: self.rows, snapshot, repeated: false }))
+                Ok(Some(Loaded::new(self.rows, snapshot)))
             }
             Err(_) if self.has_receipt() => self.earlier(!was_in_doubt).await.map(Some),
             Err(error)
