@@ -130,7 +130,9 @@ def test_a_row_may_take_a_key_before_another_has_left_it(feed, changes, wanted):
     ],
     ids=["exchange", "takeover", "newcomer"],
 )
-def test_a_row_that_took_a_key_in_an_earlier_load_is_not_deleted(feed, cluster, table, taking, leaving, wanted, optional):
+def test_a_row_that_took_a_key_in_an_earlier_load_is_not_deleted(
+    feed, cluster, table, taking, leaving, wanted, optional
+):
     fields = [ID, field("bay", "string", optional=optional)]
     feed(fields, [("c", None, (1, "A")), ("c", None, (2, "B"))], key="bay", txId=1)
     assert "deferred constraint" in feed(fields, [taking], key="bay", txId=2, check=False)
