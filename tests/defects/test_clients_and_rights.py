@@ -55,7 +55,6 @@ def feed(cluster, table, *changes):
     client.load(table, columns, primary_key="id", version_column="version", operation_column="op")
 
 
-@pytest.mark.xfail(reason="JC01")
 def test_JC01_a_grant_on_the_schema_public_opens_no_later_schema(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -98,7 +97,6 @@ def test_JC02_ibis_reads_an_instant_as_it_wrote_it(up):
         assert db.execute(ibis.memtable(frame))["picked_up"][0] == frame["picked_up"][0], zone
 
 
-@pytest.mark.xfail(reason="JC03")
 def test_JC03_a_table_that_is_replaced_under_a_statement_id_is_replaced_once(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE tariffs AS SELECT 1 AS id, 10 AS fee")
@@ -110,7 +108,6 @@ def test_JC03_a_table_that_is_replaced_under_a_statement_id_is_replaced_once(up)
     assert cluster.sql("SELECT fee FROM tariffs") == [[40 if first else 20]]
 
 
-@pytest.mark.xfail(reason="JC04")
 @pytest.mark.parametrize(
     "rows", ["VALUES (2, now())", "SELECT 2, NULL WHERE 2 NOT IN (SELECT id FROM bookings)"], ids=["now", "own_table"]
 )
@@ -138,7 +135,6 @@ def test_JC05_a_time_of_describe_history_names_that_version_in_any_zone(up):
             assert db.execute(f"SELECT fee FROM tariffs AT (TIMESTAMP => '{made}')").fetchall() == [(20,)], zone
 
 
-@pytest.mark.xfail(reason="JC06")
 def test_JC06_a_table_that_its_schema_closes_gets_no_reader_by_a_renaming(up):
     cluster = up(ONE)
     ada, etl = user(cluster, "ada"), user(cluster, "etl", "loader")
@@ -153,7 +149,6 @@ def test_JC06_a_table_that_its_schema_closes_gets_no_reader_by_a_renaming(up):
         assert attempt(cluster, "SELECT * FROM hr.headcount", ada) is None, table
 
 
-@pytest.mark.xfail(reason="JC07")
 def test_JC07_a_revoke_on_the_deleted_keys_holds_or_is_refused(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -177,7 +172,6 @@ def test_JC08_a_deleted_key_stays_deleted_after_a_delete_of_all_rows(up):
         assert cluster.sql(f"SELECT id FROM {table}") == [], table
 
 
-@pytest.mark.xfail(reason="JC09")
 def test_JC09_an_admins_copy_of_a_users_private_table_is_closed(up):
     cluster = up(ONE)
     ada, bo = user(cluster, "ada"), user(cluster, "bo")
@@ -188,7 +182,6 @@ def test_JC09_an_admins_copy_of_a_users_private_table_is_closed(up):
         assert attempt(cluster, f"SELECT * FROM {copy}_copy", bo) is None, source
 
 
-@pytest.mark.xfail(reason="JC10")
 def test_JC10_a_view_shows_no_hidden_column_that_is_renamed_to_one_of_its_own(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -200,7 +193,6 @@ def test_JC10_a_view_shows_no_hidden_column_that_is_renamed_to_one_of_its_own(up
     assert attempt(cluster, "SELECT note FROM roster", ada) != [["secret"]]
 
 
-@pytest.mark.xfail(reason="JC11")
 @pytest.mark.parametrize(
     "change",
     ["RESTORE TABLE events TO VERSION AS OF {}", "CREATE OR REPLACE TABLE events AS SELECT * FROM events"],
@@ -218,7 +210,6 @@ def test_JC11_a_query_of_an_open_table_outlasts_its_restore_or_replacement(up, c
         assert attempt(cluster, sql, ada, resume=first["resume"]) == last["rows"], f"a schema is closed: {is_closed}"
 
 
-@pytest.mark.xfail(reason="JC12")
 def test_JC12_somebody_who_is_shut_out_is_shown_no_projections(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -288,7 +279,6 @@ def test_JC15_asyncpg_copies_the_times_that_it_has_read(up):
     assert cluster.sql("SELECT COUNT(*) FROM more_docks") == [[2]]
 
 
-@pytest.mark.xfail(reason="JC16")
 def test_JC16_a_revoke_of_all_on_a_schema_closes_it_or_is_refused(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -314,7 +304,6 @@ def test_JC17_the_deleted_keys_of_a_private_table_keep_to_its_quota(up):
         ), operation
 
 
-@pytest.mark.xfail(reason="JC18")
 def test_JC18_dbt_builds_a_model_again_after_a_reader_is_revoked(up):
     cluster = up(ONE)
     dbt = user(cluster, "dbt", "loader")
@@ -359,7 +348,6 @@ def test_JC19_a_parameter_that_is_stored_has_its_columns_type(up, change):
         assert cluster.sql("SELECT fee FROM tariffs") == [[value]]
 
 
-@pytest.mark.xfail(reason="JC20")
 def test_JC20_a_view_of_columns_tells_nothing_of_a_deleted_value(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -387,7 +375,6 @@ def nft():
     os.close(outside)
 
 
-@pytest.mark.xfail(reason="JC21")
 def test_JC21_a_copy_that_may_have_committed_fails_only_with_40003(nft, up):
     cluster = up("--workers 3 --coordinators 2")
     cluster.sql("CREATE TABLE bookings (id BIGINT)")
@@ -475,7 +462,6 @@ def test_JC24_an_export_keeps_instants_as_instants(up):
         assert cluster.duckdb.execute(same).fetchall() == [(1,)], zone
 
 
-@pytest.mark.xfail(reason="JC25")
 def test_JC25_no_copy_commits_once_its_user_has_lost_the_group_that_reads_its_source(up):
     cluster = up(ONE)
     tokens = cluster.dir / "credentials/tokens"

@@ -275,7 +275,6 @@ def test_JO03_retiring_workers_that_are_paused_do_not_leave_with_the_last_copies
     cluster.check("SELECT COUNT(*), SUM(id) FROM t")
 
 
-@pytest.mark.xfail(reason="JO04")
 def test_JO04_a_table_that_is_restored_under_a_used_name_gets_no_new_reader(up, tmp_path):
     cluster = up(SMALL)
     for table, readers in ("payroll", "hr"), ("minutes", "board"):
@@ -289,7 +288,6 @@ def test_JO04_a_table_that_is_restored_under_a_used_name_gets_no_new_reader(up, 
     assert not can_read(cluster, "scratch", issue(cluster, "bob", "hr"))
 
 
-@pytest.mark.xfail(reason="JO05")
 def test_JO05_a_restore_under_another_name_does_not_open_a_table_that_has_since_been_closed(up, tmp_path):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE customers AS SELECT 1 AS secret")
@@ -300,7 +298,6 @@ def test_JO05_a_restore_under_another_name_does_not_open_a_table_that_has_since_
     assert not can_read(cluster, "customers_on_monday", issue(cluster, "bob"))
 
 
-@pytest.mark.xfail(reason="JO06")
 def test_JO06_a_restore_of_another_table_is_not_taken_for_the_rest_of_one_that_was_broken_off(up, tmp_path):
     cluster = up(SMALL)
     for table in "lanes", "payroll":
@@ -313,7 +310,6 @@ def test_JO06_a_restore_of_another_table_is_not_taken_for_the_rest_of_one_that_w
     assert not can_read(cluster, "scratch", issue(cluster, "bob"))
 
 
-@pytest.mark.xfail(reason="JO07")
 def test_JO07_a_restore_does_not_open_a_schema_that_the_new_cluster_has_closed(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     for each in cluster, other:
@@ -327,7 +323,6 @@ def test_JO07_a_restore_does_not_open_a_schema_that_the_new_cluster_has_closed(u
     assert not can_read(other, "hr.pay", issue(other, "bob"))
 
 
-@pytest.mark.xfail(reason="JO08")
 def test_JO08_a_removal_that_timed_out_takes_no_file_of_a_later_version(up, store):
     cluster, variables = up(SMALL), {**store.variables, "AWS_TIMEOUT": "2s"}
     cluster.load("t", "SELECT i AS id FROM range(1000) r(i)")
@@ -346,7 +341,6 @@ def test_JO08_a_removal_that_timed_out_takes_no_file_of_a_later_version(up, stor
     cluster.run("restore", "s3://lake/backup", "t", "--as", "restored", env=variables)
 
 
-@pytest.mark.xfail(reason="JO09")
 def test_JO09_a_backup_is_restored_whatever_the_quota_for_private_tables(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     cluster.sql("CREATE TABLE private.notes AS SELECT 1 AS id")
@@ -358,7 +352,6 @@ def test_JO09_a_backup_is_restored_whatever_the_quota_for_private_tables(up, tmp
     assert other.sql("SELECT * FROM private.notes, quotes") == [[1, 2]]
 
 
-@pytest.mark.xfail(reason="JO10")
 def test_JO10_a_restore_that_was_broken_off_is_finished_by_the_same_command_after_the_next_backup(up, tmp_path):
     cluster, other = up(SMALL), up(SMALL)
     for table in "credits", "debits":
@@ -394,7 +387,6 @@ def test_JO11_a_restore_that_is_given_up_leaves_no_deleted_keys_for_the_next_tab
         assert other.sql("SELECT id FROM t ORDER BY id") == [[1], [2]]
 
 
-@pytest.mark.xfail(reason="JO12")
 def test_JO12_one_backup_by_a_clock_that_is_behind_does_not_get_the_earlier_versions_pruned(up, tmp_path):
     cluster, (variables, switch) = up(SMALL), fault("CLOCK_BEHIND", tmp_path)
     for table in "customers", "lanes":
@@ -422,7 +414,6 @@ def test_JO13_a_table_that_is_dropped_while_a_clock_is_behind_can_be_brought_bac
     cluster.sql("UNDROP TABLE customers")
 
 
-@pytest.mark.xfail(reason="JO14")
 def test_JO14_a_load_outlives_one_of_two_zones_though_the_other_was_slow(up, tmp_path):
     cluster, (variables, switch) = up("--workers 4 --zones 2 --copies 2 --partitions 2"), fault("SLOW_MIRROR", tmp_path)
     lost, slow = zones_of(cluster)
@@ -470,7 +461,6 @@ def test_JO15_earlier_versions_are_spread_over_the_zones_like_any_rows(up):
     cluster.check("SELECT COUNT(*), SUM(id) FROM t")
 
 
-@pytest.mark.xfail(reason="JO16")
 def test_JO16_a_restore_of_a_named_version_never_brings_a_later_one(up, store):
     cluster, place = up(SMALL), "s3://lake/backup"
     cluster.sql("CREATE TABLE t AS SELECT 0 AS n")
@@ -521,7 +511,6 @@ def test_JO18_segments_are_split_after_a_growth_though_a_projections_partner_kee
         updating.join()
 
 
-@pytest.mark.xfail(reason="JO19")
 @pytest.mark.parametrize("how", ["by_name", "closed_by_default"])
 def test_JO19_a_schema_that_was_closed_is_restored_closed(up, tmp_path, how):
     cluster, other = up(SMALL), up(SMALL)

@@ -11,12 +11,14 @@
 //! - `precedence`: which changes wait for a correction that keeps being overtaken.
 //! - `projection`: the same for further copies of a table's columns.
 //! - `snapshot`, `placement`, `access`, `view`: what is true at one version, and `viewer`: one user's sight of it.
+//! - `exposure`: why no copy, renaming or restore gives rows another reader.
 //! - `zones`: which workers may fail together.
 //! - `names`, `schemas`, `search_path`: which schema a name is in, and `ddl`: the changes to schemas.
 //! - `segments`, `partition`, `selection`: a table's segments, and those that a query reads.
 //! - `located`: how those are named to the worker that reads them.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `past`: the earlier versions of tables, which outlast that.
+//! - `statements`: those that were sent under an id, and count once.
 //! - `standing`: whether the log may be believed, or might have been rolled back unseen.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 //! - `replicas`: which workers keep such a copy, and `signature`: why it can be believed.
@@ -26,6 +28,7 @@ mod alteration;
 mod catalog;
 mod change;
 mod ddl;
+mod exposure;
 mod follower;
 mod history;
 mod located;
@@ -53,6 +56,7 @@ mod selection;
 mod signature;
 mod snapshot;
 mod standing;
+mod statements;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -62,20 +66,22 @@ mod write;
 mod zones;
 
 pub use access::{
-    Access, AccessChange, BackedUpAccess, GROUP, PUBLIC, QUERY_HISTORY, SavedQuery, Setting, USER, login_name,
+    Access, AccessChange, BackedUpAccess, GROUP, Grantees, PUBLIC, QUERY_HISTORY, SavedQuery, Setting, USER,
+    login_name,
 };
 pub use alteration::Alteration;
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, NO_TABLE, Placed};
 pub use ddl::{SchemaChange, TableReplacement};
+pub use exposure::{Source, is_within, narrowed};
 pub use history::{Fingerprint, History, Receipt, RestoredReceipt};
 pub use located::{Located, LocatedSegment, SegmentSpec};
 pub use log::etcd::{Etcd, EtcdAccess};
-pub use log::{Log, LogSize, Tail};
+pub use log::{Log, LogSize, PAGE, Tail};
 pub use masks::{MaskFiles, MaskMerge, PlacedMask};
-pub use mirror::{Excerpt, Mirror, Reach};
+pub use mirror::{Excerpt, Kept, Mirror, Reach};
 pub use names::{
-    PRIVATE_SCHEMA, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, all_tables_in, is_personal_to, is_temporary,
+    DATABASE, PRIVATE_SCHEMA, PUBLIC_SCHEMA, TEMPORARY_SCHEMA, all_tables_in, is_personal_to, is_temporary,
     is_temporary_at, personal_schema_of, private_schema, schema_granted_by, stored_name, temporary_schema,
 };
 pub use neighbours::Neighbours;
@@ -104,6 +110,7 @@ pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary, V
 pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
+pub use statements::{Outcome, StatementId, StatementRecord, Subject};
 pub use tombstones::{
     NewTombstones, RestoredTombstones, tombstones_name, tombstones_owner, tombstones_staging_key,
 };

@@ -182,16 +182,15 @@ impl Writes {
             return Err(in_the_way("a later load has brought back a row that had been deleted"));
         }
         let rule = |history: &History| {
-            writer.require_rights(history.latest())?;
             // A write that changes no row leaves the table's mark as it is, and may yet be in the way.
             match history.revisions(table_id).1.last().is_some_and(|it| it.version > now.version) {
                 true => Err(Error::transient(Code::Conflict, format!("{name} was changed meanwhile"))),
                 false => Ok(()),
             }
         };
-        cancellation.begin_commit()?;
-        let version = rows.delivery.commit_by(self.catalog.commit_if(change, rule)).await?;
-        self.witness_load(version).await.map(|()| receipt.rows)
+        let landed =
+            self.commit(cancellation).by([writer.clone()]).offer_with(&rows.delivery, change, rule).await?;
+        landed.acknowledge().await.map(|_| receipt.rows)
     }
 
     async fn take_back<'a>(
