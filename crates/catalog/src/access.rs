@@ -293,7 +293,9 @@ impl Access {
 
     /// A staging table has the readers of the table that it is for. One that is only named like that may have its own.
     fn named_readers(&self, relation: &str) -> Option<&Grantees> {
-        let relation = crate::tombstones_owner(relation).unwrap_or(relation);
+        let relation = crate::tombstones_owner(staged_for(relation))
+            .or(crate::tombstones_owner(relation))
+            .unwrap_or(relation);
         let own = self.readers.get(relation).filter(|_| !is_staged_by_a_load(relation));
         own.or_else(|| self.readers.get(staged_for(relation)))
     }

@@ -26,8 +26,13 @@ impl Reading {
         Ok(self.first_rows(vec![file])?.is_some())
     }
 
-    /// For a few of the first rows, SQL conditions that only their like meet.
+    /// For a few early rows of the first, the middle and the last file, SQL conditions that only their like meet.
     pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
+        let from = |at: usize| self.conditions_of_first_rows(files[at..].to_vec());
+        spread_over(files.len()).map(from).flatten_ok().collect()
+    }
+
+    fn conditions_of_first_rows(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
         let Some(rows) = self.first_rows(files)? else { return Ok(Vec::new()) };
         let condition = |row| {
             let terms =
@@ -35,17 +40,25 @@ impl Reading {
                     let text =
                         array_value_to_string(values, row).ok().filter(|it| it.len() <= COMPARED_BYTES)?;
                     let (name, text) = (quoted(field.name()), text.replace('\'', "''"));
-                    Some(match values.is_null(row) {
-                        true => format!("{name} IS NULL"),
-                        false => format!("{name} = CAST('{text}' AS {})", column_type_name(field)),
-                    })
+                    match column_type_name(field) {
+                        _ if values.is_null(row) => Some(format!("{name} IS NULL")),
+                        // JSON cannot be compared, and bytes are not shown as SQL spells them.
+                        json if json == "JSON" => Some(format!("CAST({name} AS VARCHAR) = '{text}'")),
+                        _ if field.data_type().is_binary() => None,
+                        other => Some(format!("{name} = CAST('{text}' AS {other})")),
+                    }
                 });
             terms.take(COMPARED_VALUES).join(" AND ")
         };
-        Ok([0, rows.num_rows() / 2, rows.num_rows() - 1].into_iter().dedup().map(condition).collect())
+        Ok(spread_over(rows.num_rows()).map(condition).filter(|it| !it.is_empty()).collect())
     }
 
     fn first_rows(self: &Arc<Self>, files: Vec<File>) -> Result<Option<RecordBatch>> {
         self.batches(files, |_, _| {}).filter_ok(|rows| rows.num_rows() > 0).next().transpose()
     }
+}
+
+/// The first, the middle and the last of so many.
+fn spread_over(count: usize) -> impl Iterator<Item = usize> {
+    count.checked_sub(1).into_iter().flat_map(move |last| [0, count / 2, last]).dedup()
 }

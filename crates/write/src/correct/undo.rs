@@ -66,7 +66,6 @@ impl TakenBack<'_> {
 /// A load, among all the revisions of its table that are kept.
 struct Undoing<'t> {
     table: &'t Table,
-    oldest: Arc<Snapshot>,
     revisions: Vec<Arc<Revision>>,
     at: usize,
 }
@@ -74,11 +73,11 @@ struct Undoing<'t> {
 impl<'t> Undoing<'t> {
     /// The load is the one that has this id and made this version.
     fn of(table: &'t Table, (id, version): (&str, u64), history: &History, now: &Snapshot) -> Result<Self> {
-        let (oldest, mut revisions) = history.revisions(table.id);
+        let (_, mut revisions) = history.revisions(table.id);
         revisions.retain(|revision| revision.version <= now.version);
         let is_the_load = |it: &Arc<Revision>| it.version == version && it.load_id.as_deref() == Some(id);
         let at = revisions.iter().position(is_the_load).ok_or_else(too_old)?;
-        Ok(Self { table, oldest, revisions, at })
+        Ok(Self { table, revisions, at })
     }
 }
 
@@ -200,9 +199,11 @@ impl Writes {
         history: &History,
         now: &Arc<Snapshot>,
     ) -> Result<TakenBack<'a>> {
-        let (Undoing { table, oldest, revisions, .. }, at) = (undoing, undoing.at);
+        let (Undoing { table, revisions, .. }, at) = (undoing, undoing.at);
         let load = &revisions[at];
-        let had = same_table(oldest, table).map(|it| it.provenance.clone()).unwrap_or_default();
+        // A table that was restored has begun with files that none of its revisions brought.
+        let earliest = history.at(revisions[0].version - 1).ok_or_else(too_old)?;
+        let had = same_table(&earliest, table).map(|it| it.provenance.clone()).unwrap_or_default();
         let FileChanges { forgotten, remembered } = files::without(load, &had, revisions)?;
 
         let mut replaced = self.segments_before(table, load.version).await?;

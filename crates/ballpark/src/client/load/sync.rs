@@ -95,15 +95,14 @@ impl Job<'_> {
         let (reading, files) = (reading.clone(), self.files.clone());
         let conditions =
             spawn_blocking(move || reading.sample_conditions(files)).await.map_err(Error::bug)??;
-        let mut has_all = !conditions.is_empty();
-        let unless_passing = |error: Error| if error.is_transient() { Err(error) } else { Ok(false) };
-        for condition in conditions {
-            has_all = has_all && self.has_row_where(&condition).await.or_else(unless_passing)?;
-        }
-        if !has_all {
+        let advice = "first run `ballpark load` on them, with --replace if they are in already";
+        // The copy may have left some rows out, so one is enough.
+        let looking = format!("looking for the rows of these files in {table} (instead, {advice})");
+        if conditions.is_empty()
+            || !self.has_row_where(&conditions.join(" OR ")).await.map_err(|it| it.during(looking))?
+        {
             return Ok(());
         }
-        let advice = "first run `ballpark load` on them, with --replace if they are in already";
         let message = format!(
             "{table} has rows like those of these files, but no record of any file, so nothing was loaded; {advice}"
         );
@@ -210,6 +209,13 @@ async fn catch_up(
         // These files are loaded along with the first that has rows.
         Err(error) if error.code == Code::NoRows && !is_replacement => {
             client.require_safe(&target.table).await.map(|()| false)
+        }
+        // Keys are checked before the list of files is.
+        Err(error)
+            if error.code == Code::DuplicateKey
+                && client.sources(&target.table, None).await?.provenance.files != had.provenance.files =>
+        {
+            Err(Error::user(Code::RepeatedFile, "another command has just loaded files into the table"))
         }
         outcome => outcome.map(|()| true),
     }
