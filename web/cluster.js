@@ -39,6 +39,9 @@ export function drawCluster({ workers, coordinators, tables, queries, ...status 
     short
       ? toned(false, `Short of copies: ${count(short, 'segment')}. ${repair(status.upkeep)}`, 'p')
       : toned(true, 'Every segment has all its copies.', 'p'),
+    status.upkeep?.lost_earlier_files
+      ? toned(false, `No worker has ${count(status.upkeep.lost_earlier_files, 'file')} of earlier versions.`, 'p')
+      : '',
   ];
   const cancelQuery = (id) =>
     cancel(id).then(

@@ -6,7 +6,7 @@
 
 **Cause.** A table listed its used ids, and nothing tied those to its versions. An undo deleted the receipt, and a restore kept only those of the version's own table.
 
-**Fix.** The catalog keeps where each table's descent was cut, and the receipts that were undone or inherited. A repeat whose rows are out is acknowledged as `taken_out`, and the command fails. So does a command that finds its own note of such a load. See [the parts of a table](../the-parts-of-a-table.md).
+**Fix.** The catalog keeps where each table's descent was cut, and the receipts that were undone or inherited. A repeat whose rows are out is acknowledged as `taken_out`, and the command fails. So does a command that finds its own note of such a load. A backup marks such a receipt, so it stays taken out. See [the parts of a table](../the-parts-of-a-table.md).
 
 **Test.** `JO21` and `JU03` in tests/defects, and the model in test_table_state.py.
 

@@ -488,7 +488,6 @@ def test_JO16_a_restore_of_a_named_version_never_brings_a_later_one(up, store):
         assert restore.returncode != 0 or cluster.sql(f"SELECT n FROM t{nth}") == [[nth - 1]]
 
 
-@pytest.mark.xfail(reason="JO18")
 def test_JO18_segments_are_split_after_a_growth_though_a_projections_partner_keeps_being_updated(up):
     cluster, is_over = up("--workers 2 --partitions 2"), threading.Event()
     cluster.load(

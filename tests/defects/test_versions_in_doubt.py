@@ -104,6 +104,16 @@ def test_a_restore_takes_back_a_mistaken_confirmation(cluster):
     assert cluster.sql("SELECT COUNT(*) FROM visits") == [[101]]
 
 
+def test_a_backup_knows_which_loads_were_taken_out(cluster, tmp_path):
+    first = cluster.load("nights", "SELECT 1 AS id", "--load-id first")
+    second = cluster.load("nights", "SELECT 2 AS id", "--load-id second --replace")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup", "nights", "--as", "restored")
+    assert "taken out" in cluster.run("load", "restored", first, "--load-id", "first", check=False).stderr
+    assert "already in" in cluster.run("load", "restored", second, "--load-id", "second", "--replace").stdout
+    assert cluster.sql("SELECT id FROM restored") == [[2]]
+
+
 def test_the_status_tells_of_a_dropped_table_whose_files_are_lost(up):
     cluster = up("--workers 2 --copies 2")
     cluster.load("t", "SELECT 1 AS id")

@@ -68,11 +68,29 @@ impl Fingerprint {
 
 /// A receipt as it passes from one cluster to another, in a backup.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredReceipt", into = "StoredReceipt")]
 pub struct RestoredReceipt {
     /// The hash of the load's id.
     pub id: u128,
     pub rows: u64,
     pub digest: u128,
+    /// The backup lacks its rows.
+    pub is_taken_out: bool,
+}
+
+/// Stored entries have no place for `is_taken_out`, so it is the highest bit of the rows.
+type StoredReceipt = (u128, u64, u128);
+
+impl From<StoredReceipt> for RestoredReceipt {
+    fn from((id, rows, digest): StoredReceipt) -> Self {
+        Self { id, rows: rows << 1 >> 1, digest, is_taken_out: rows >> 63 == 1 }
+    }
+}
+
+impl From<RestoredReceipt> for StoredReceipt {
+    fn from(RestoredReceipt { id, rows, digest, is_taken_out }: RestoredReceipt) -> Self {
+        (id, rows | u64::from(is_taken_out) << 63, digest)
+    }
 }
 
 /// What outlives every version. Receipts are kept for as long as their table.
@@ -132,7 +150,6 @@ impl Lasting {
             self;
         self.statements.hand_over(revert.to.table_id, version);
         self.hand_over(revert.to.table_id, version);
-        self.descent.hand_over(revert.to.table_id, version);
         self.descent.cut(version, version, revert.back_to(before));
         if let Some(replaced) = revert.replaces.filter(|id| *id != revert.to.table_id) {
             for (id, (receipt, _)) in self.clone().receipts_of(replaced) {
@@ -142,6 +159,7 @@ impl Lasting {
     }
 
     fn hand_over(&mut self, from: u64, to: u64) {
+        self.descent.hand_over(from, to);
         for (&(_, id), &receipt) in self.receipts.clone().range((from, 0)..=(from, u128::MAX)) {
             self.receipts.remove(&(from, id));
             self.receipts.entry((to, id)).or_insert(receipt);
@@ -166,11 +184,18 @@ impl Lasting {
         receipts: &[RestoredReceipt],
         former: &Option<Definition>,
     ) {
-        let known = self.receipts.len();
-        for &RestoredReceipt { id, rows, digest } in receipts {
-            self.receipts.entry((owner, id)).or_insert(Receipt { rows, version, digest });
+        let mut has_new = false;
+        for &RestoredReceipt { id, rows, digest, is_taken_out } in receipts {
+            if self.receipt(owner, id).is_none() {
+                let receipt = Receipt { rows, version, digest };
+                match is_taken_out {
+                    true => self.descent.inherit(owner, id, receipt),
+                    false => _ = self.receipts.insert((owner, id), receipt),
+                }
+                has_new = true;
+            }
         }
-        if let Some(table) = former.as_ref().filter(|_| self.receipts.len() > known) {
+        if let Some(table) = former.as_ref().filter(|_| has_new) {
             self.former.insert((owner, version + 1), table.clone());
         }
     }
@@ -182,7 +207,7 @@ impl Lasting {
     /// Only if a load went in while the table was so.
     fn remember(&mut self, id: u64, until: u64, table: Definition) {
         let since = self.former.range((id, 0)..(id, until)).next_back().map_or(0, |(key, _)| key.1);
-        if self.receipts.range((id, 0)..=(id, u128::MAX)).any(|(_, receipt)| receipt.version >= since) {
+        if self.receipts_of(id).any(|(_, (receipt, _))| receipt.version >= since) {
             self.former.insert((id, until), table);
         }
     }
@@ -434,9 +459,9 @@ impl History {
 
     /// Of a table's loads, each with what the table then was, if its columns have been changed since.
     pub fn receipts_of(&self, table_id: u64) -> impl Iterator<Item = (RestoredReceipt, Option<&Definition>)> {
-        self.lasting.receipts_of(table_id).map(move |(id, (receipt, _))| {
+        self.lasting.receipts_of(table_id).map(move |(id, (receipt, is_taken_out))| {
             let Receipt { rows, digest, .. } = receipt;
-            (RestoredReceipt { id, rows, digest }, self.lasting.as_loaded(table_id, &receipt))
+            (RestoredReceipt { id, rows, digest, is_taken_out }, self.lasting.as_loaded(table_id, &receipt))
         })
     }
 

@@ -206,7 +206,7 @@ impl Status {
             tables: snapshot
                 .tables
                 .values()
-                .map(|table| TableStatus::new(table, &snapshot, &up, copies))
+                .map(|table| TableStatus::new(table, &snapshot, &up, copies, upkeep.as_ref()))
                 .collect(),
             workers,
             upkeep,
@@ -241,7 +241,13 @@ fn wanted_copies(snapshot: &Snapshot) -> usize {
 }
 
 impl TableStatus {
-    fn new(table: &Table, snapshot: &Snapshot, up: &HashSet<&str>, wanted: usize) -> Self {
+    fn new(
+        table: &Table,
+        snapshot: &Snapshot,
+        up: &HashSet<&str>,
+        wanted: usize,
+        upkeep: Option<&UpkeepStatus>,
+    ) -> Self {
         let name_of = |column| table.schema.field(column).name().clone();
         let columns = table.schema.fields().iter().map(|field| ColumnStatus {
             name: field.name().clone(),
@@ -272,6 +278,10 @@ impl TableStatus {
             status.short_of_copies += count_if(holders().count() < wanted);
             status.unreachable += count_if(holders().count() == 0);
             status.in_one_zone += count_if(has_zones && wanted > 1 && zones() == 1);
+        }
+        if let Some(&(short, unreachable)) = upkeep.and_then(|it| it.missing.get(&table.id)) {
+            status.short_of_copies = status.short_of_copies.max(short);
+            status.unreachable = status.unreachable.max(unreachable);
         }
         status
     }

@@ -175,6 +175,9 @@ impl Backup {
     }
 }
 
+/// Ends the receipt of a load whose rows are no longer in its table.
+const TAKEN_OUT: &str = " taken out";
+
 fn entry_of(stored: &Arc<Stored>) -> String {
     let map = stored.info.columns.map().map(|map| serde_json::json!(map).to_string());
     stored.files().map(|file| file.info.id.to_string()).chain(map).join(" ")
@@ -193,8 +196,8 @@ impl BackedUpTable {
 
     fn of(table: &Table, history: &History) -> Self {
         let (mut receipts, mut former) = (Vec::new(), Vec::<FormerLoads>::new());
-        for (RestoredReceipt { id, rows, digest }, then) in history.receipts_of(table.id) {
-            let receipt = format!("{id:x} {rows:x} {digest:x}");
+        for (RestoredReceipt { id, rows, digest, is_taken_out }, then) in history.receipts_of(table.id) {
+            let receipt = format!("{id:x} {rows:x} {digest:x}{}", if is_taken_out { TAKEN_OUT } else { "" });
             if let Some(then) = then {
                 match former.iter_mut().find(|it| it.table == *then) {
                     Some(loads) => loads.receipts.push(receipt.clone()),
@@ -491,9 +494,13 @@ impl Writes {
             return Err(Error::user(Code::BadBackup, "the former columns of a table are damaged"));
         }
         let read = |text: &String| {
-            let (id, rows, digest) =
-                text.split(' ').map(|it| u128::from_str_radix(it, 16).ok()).collect_tuple()?;
-            Some(RestoredReceipt { id: id?, rows: rows?.try_into().ok()?, digest: digest? })
+            let is_taken_out = text.ends_with(TAKEN_OUT);
+            let (id, rows, digest) = text
+                .trim_end_matches(TAKEN_OUT)
+                .split(' ')
+                .map(|it| u128::from_str_radix(it, 16).ok())
+                .collect_tuple()?;
+            Some(RestoredReceipt { id: id?, rows: rows?.try_into().ok()?, digest: digest?, is_taken_out })
         };
         let receipts = receipts.iter().map(read).collect::<Option<_>>();
         let receipts =

@@ -459,16 +459,10 @@ async fn claim_port(claims: &mut Claims, node: &Node) -> Result<u16> {
 
 async fn restart(dir: &Path) -> Result<()> {
     let mut cluster = Manifest::read(dir)?;
-    // Workers that have been retired are stopped too, and nobody waits for them.
-    if cluster.with_role(Role::Worker).any(|worker| !process::is_running(&cluster, worker)) {
-        let retired =
-            retired_workers(&cluster).await.unwrap_or_default().into_iter().map(|at| &cluster.nodes[at]);
-        let left: HashSet<_> = retired
-            .filter(|node| !process::is_running(&cluster, node))
-            .map(|node| node.name.clone())
-            .collect();
-        cluster.nodes.retain(|node| !left.contains(&node.name));
-    }
+    // Nobody waits for a worker that has retired, and to start it would have it join again.
+    let retired = retired_workers(&cluster).await.unwrap_or_default();
+    let left: HashSet<_> = retired.into_iter().map(|at| cluster.nodes[at].name.clone()).collect();
+    cluster.nodes.retain(|node| !left.contains(&node.name));
     for at in (0..cluster.nodes.len()).filter(|&at| process::is_running(&cluster, &cluster.nodes[at])) {
         require_others(&cluster, at)?;
     }

@@ -21,6 +21,7 @@ use super::{
 };
 
 const FIRST_PARTITIONS: u32 = 32;
+const HISTORY_SECONDS: i64 = 900;
 /// One thread reads so many to exact in a third of a second, and a sample of them costs more than its visits do.
 const PARTITION_ROWS: u64 = 16_000_000;
 /// How long a coordinator that is catching up keeps its port for clients closed.
@@ -99,7 +100,7 @@ pub struct CoordinatorCommand {
     /// For how long a replaced snapshot can still be read and resumed, and so keeps its files [default: 900]
     #[arg(long, env = "BALLPARK_HISTORY_SECONDS", value_parser = 1..=30 * 86_400)]
     history_seconds: Option<i64>,
-    /// For how long an earlier version of a table can be read and restored [default: a day, or --history-seconds if that is given, but no longer than --purge-seconds]
+    /// For how long an earlier version of a table can be read and restored [default: a day, or a --history-seconds that is longer, or below 900, but no longer than --purge-seconds]
     #[arg(long, env = "BALLPARK_VERSIONS_SECONDS", value_parser = 0..=366 * 86_400)]
     versions_seconds: Option<i64>,
     /// How long after its deletion a row's segment is built again without it, at the latest
@@ -208,8 +209,7 @@ impl CoordinatorCommand {
         } else {
             Backend::Etcd(catalog_access(&self.node.credentials, self.etcd.clone())?)
         };
-        // Whoever has asked for deleted rows to leave the disks sooner does not want them kept for a day.
-        let usual_versions_seconds = self.history_seconds.unwrap_or(86_400).min(self.purge_seconds.into());
+        let usual_versions_seconds = usual_versions_seconds(self.history_seconds, self.purge_seconds);
         Ok(CoordinatorOptions {
             name: self.node.name.clone(),
             exact_limits: self.memory.exact_limits(),
@@ -221,7 +221,7 @@ impl CoordinatorCommand {
                 partitions: self.partitions.unwrap_or(FIRST_PARTITIONS),
                 copies: self.copies,
             },
-            history: Duration::from_secs(self.history_seconds.unwrap_or(900).unsigned_abs()),
+            history: Duration::from_secs(self.history_seconds.unwrap_or(HISTORY_SECONDS).unsigned_abs()),
             allow_one_host: self.allow_one_host,
             trust_catalog: self.trust_catalog,
             new_cluster: self.new_cluster,
@@ -250,4 +250,15 @@ impl CoordinatorCommand {
             },
         })
     }
+}
+
+/// Whoever has asked for deleted rows to leave the disks sooner does not want them kept for a day.
+fn usual_versions_seconds(history: Option<i64>, purge: u32) -> i64 {
+    history.filter(|it| !(HISTORY_SECONDS..86_400).contains(it)).unwrap_or(86_400).min(purge.into())
+}
+
+#[test]
+fn a_longer_history_never_shortens_the_versions() {
+    let kept = [None, Some(60), Some(3600), Some(200_000)].map(|it| usual_versions_seconds(it, 500_000));
+    assert_eq!(kept, [86_400, 60, 86_400, 200_000]);
 }

@@ -33,7 +33,7 @@ struct Cut {
 enum Aside {
     /// At this version. That frees its id, unless a RESTORE brings the load back.
     Undone(u64),
-    /// It went into another table, in whose place this one was restored.
+    /// It went into another table, in whose place this one was restored, or had been taken out before a backup.
     Elsewhere,
 }
 

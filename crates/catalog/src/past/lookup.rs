@@ -74,7 +74,7 @@ impl Timeline {
         later.filter_map(|it| it.delta.definition()).next().map_or(&self.name, |it| &it.name)
     }
 
-    fn names(&self) -> impl Iterator<Item = &str> {
+    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
         let earlier = self.earlier.iter().filter_map(|it| it.delta.definition());
         std::iter::once(&*self.name).chain(earlier.map(|it| &*it.name))
     }

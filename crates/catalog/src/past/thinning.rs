@@ -14,7 +14,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::delta::Cost;
-use super::{Earlier, Timeline};
+use super::{Action, Earlier, Timeline};
 use crate::{Snapshot, personal_schema_of, tombstones_owner};
 
 /// A day of small writes, one every five seconds, weighs about half of this.
@@ -45,6 +45,8 @@ impl Default for Allowance {
 struct Candidate<'a> {
     table_id: u64,
     timeline: &'a Timeline,
+    /// Tables that take each other's place share one, and so do one user's private ones. Deleted keys are on their table's.
+    account: &'a str,
     place: usize,
     earlier: &'a Earlier,
     cost: Cost,
@@ -71,12 +73,6 @@ impl Forgetting {
 }
 
 impl Candidate<'_> {
-    /// Tables that take each other's place share an account, and so do one user's private ones.
-    fn account(&self) -> &str {
-        let name = &*self.timeline.name;
-        personal_schema_of(name).or(tombstones_owner(name)).unwrap_or(name)
-    }
-
     fn is_of_tombstones(&self) -> bool {
         tombstones_owner(&self.timeline.name).is_some()
     }
@@ -128,7 +124,7 @@ impl Snapshot {
         let bytes: u64 = self.tables.values().map(|table| table.bytes()).sum();
         let account = costliest(&candidates, |cost| cost.weight, segments as f64 + allowance.weight)
             .or_else(|| costliest(&candidates, |cost| cost.bytes, bytes as f64 + allowance.bytes));
-        let of_account = candidates.iter().filter(|it| Some(it.account()) == account);
+        let of_account = candidates.iter().filter(|it| Some(it.account) == account);
         let (tombstones, own): (Vec<_>, Vec<_>) = of_account.partition(|it| it.is_of_tombstones());
 
         let kind = |it: &Candidate| (it.earlier.ended.stamp.user.clone(), it.earlier.ended.action);
@@ -148,25 +144,45 @@ impl Snapshot {
         let mut forgetting = Forgetting::of(least.collect_vec());
 
         // Deleted keys are needed as they were when each version that stays was made, and when their table was dropped.
-        let timelines = self.past.timelines().filter(|it| tombstones_owner(&it.name).is_none());
-        let of_account = |it: &&Timeline| Some(personal_schema_of(&it.name).unwrap_or(&it.name)) == account;
-        let made: BTreeSet<_> =
-            timelines.filter(of_account).flat_map(Timeline::events).map(|it| it.version).collect();
-        for Candidate { table_id, earlier, .. } in tombstones {
-            let is_needed = made.range(earlier.made.version..earlier.ended.version).next().is_some();
-            if own.is_empty() || !is_needed && earlier.ended.action != super::Action::Drop {
-                forgetting.add(*table_id, earlier);
+        for of_one in tombstones.chunk_by(|a, b| a.table_id == b.table_id) {
+            let events = self.possible_owners(of_one[0].timeline).flat_map(Timeline::events);
+            let made: BTreeSet<_> = events.map(|it| it.version).collect();
+            for Candidate { table_id, earlier, .. } in of_one {
+                let is_needed = made.range(earlier.made.version..earlier.ended.version).next().is_some();
+                if !is_needed && (own.is_empty() || earlier.ended.action != Action::Drop) {
+                    forgetting.add(*table_id, earlier);
+                }
             }
         }
         forgetting
     }
 
+    /// Of a table of deleted keys. If that has been dropped, its owner may have been renamed since.
+    fn possible_owners<'a>(&'a self, tombstones: &'a Timeline) -> impl Iterator<Item = &'a Timeline> {
+        let names: HashSet<_> = tombstones.names().filter_map(tombstones_owner).collect();
+        self.past.timelines().filter(move |it| it.names().any(|name| names.contains(name)))
+    }
+
+    fn account_of<'a>(&'a self, timeline: &'a Timeline) -> &'a str {
+        let name = match tombstones_owner(&timeline.name) {
+            Some(owner) if timeline.is_dropped() => {
+                let owners =
+                    self.possible_owners(timeline).filter(|it| it.began.version <= timeline.began.version);
+                owners.max_by_key(|it| it.began.version).map_or(owner, Timeline::name)
+            }
+            owner => owner.unwrap_or(&timeline.name),
+        };
+        personal_schema_of(name).unwrap_or(name)
+    }
+
     fn candidates(&self, checkpoint: u64) -> Vec<Candidate<'_>> {
         let each = self.past.timelines.iter().flat_map(|(&table_id, timeline)| {
             let old = timeline.earlier.iter().take_while(move |it| it.ended.version <= checkpoint);
+            let account = self.account_of(timeline);
             old.enumerate().map(move |(place, earlier)| Candidate {
                 table_id,
                 timeline,
+                account,
                 place,
                 earlier,
                 cost: earlier.delta.cost(),
@@ -181,7 +197,7 @@ fn costliest<'a>(candidates: &'a [Candidate], measure: fn(Cost) -> f64, limit: f
     let largest = candidates.iter().position_max_by(|a, b| measure(a.cost).total_cmp(&measure(b.cost)))?;
     let mut accounts = BTreeMap::<_, f64>::new();
     for (_, candidate) in candidates.iter().enumerate().filter(|(at, _)| *at != largest) {
-        *accounts.entry(candidate.account()).or_default() += measure(candidate.cost);
+        *accounts.entry(candidate.account).or_default() += measure(candidate.cost);
     }
     let is_over = accounts.values().sum::<f64>() > limit;
     accounts.into_iter().filter(|_| is_over).max_by(|a, b| a.1.total_cmp(&b.1)).map(|(account, _)| account)

@@ -214,7 +214,7 @@ async fn restored_receipts_outlast_a_checkpoint_from_the_middle_of_their_restore
         .commit(Change::CreateTable(Definition { name: "other".into(), ..table(DataType::Int64) }))
         .await
         .unwrap();
-    let receipts = vec![RestoredReceipt { id: xxh3_128(b"monday"), rows: 5, digest: 0 }];
+    let receipts = vec![RestoredReceipt { id: xxh3_128(b"monday"), rows: 5, digest: 0, is_taken_out: false }];
     let middle = catalog
         .commit(Change::Receipts {
             load_id: "restore".into(),

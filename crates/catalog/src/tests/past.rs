@@ -14,8 +14,8 @@ use super::commits::segment;
 use super::worker;
 use crate::history::{History, encode, encode_checkpoint};
 use crate::{
-    Allowance, Change, Definition, Moment, PlacedMask, Replacement, Revert, Snapshot, Stamp, Table, Tail,
-    Write, rules,
+    Allowance, Alteration, Change, Definition, Moment, PlacedMask, Replacement, Revert, Snapshot, Stamp,
+    Table, Tail, Write, rules, tombstones_name,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -49,6 +49,10 @@ impl Log {
 
     fn commit(&mut self, user: &str, change: Change) {
         rules::check(&self.history, &change).unwrap();
+        self.commit_unchecked(user, change);
+    }
+
+    fn commit_unchecked(&mut self, user: &str, change: Change) {
         let stamped = Change::Stamped(Stamp { time: self.time, user: Some(user.into()) }, change.into());
         let (version, record) = (self.now().version + 1, encode(&self.history.next_entry(stamped)).unwrap());
         let tail =
@@ -161,8 +165,31 @@ fn every_version_is_as_it_was_through_merges_drops_restores_forgetting_and_resta
                 assert!(files.all(|id| past.contains_key(&id) || now.segment(id).is_some()));
             }
         }
-        log.commit("", Change::ForgetVersions(log.now().expired_versions(0, (log.time, u64::MAX))));
+        log.commit("", Change::ForgetVersions(log.now().expired_versions(0, (log.time + SECOND, u64::MAX))));
         assert!(log.now().past.files().is_empty() && log.now().past.timelines().all(|it| !it.is_dropped()));
+    }
+}
+
+#[test]
+fn thinning_spares_the_deleted_keys_of_a_table_that_has_been_renamed_since_they_were_dropped() {
+    let (mut log, keys) = (Log::new(), tombstones_name("t"));
+    let definition = log.now().tables["t"].definition();
+    log.commit_unchecked("ada", Change::CreateTable(Definition { name: keys.clone(), ..definition.clone() }));
+    let write = Write::of(&log.now().tables[&keys], log.now().version);
+    log.commit_unchecked("ada", Change::Write(Write { added: vec![segment(1, &[0, 2])], ..write }.into()));
+    log.insert("ada", 1);
+    let before = log.now().version;
+    log.commit("ada", Change::Write(Write { drops_tombstones: true, ..log.write() }.into()));
+    let renaming = Alteration::new(&log.now().tables["t"], Definition { name: "u".into(), ..definition });
+    log.commit("ada", Change::Alter(renaming.into()));
+    while let Ok(version) = log.now().version_at("u", Moment::Version(before)) {
+        let brought_back = Revert::new("u", version, &log.now()).tables(&log.now(), 0).unwrap();
+        assert_eq!(Vec::from_iter(brought_back.iter().map(|it| it.table.rows())), [1, 1]);
+        let surplus = log.now().surplus_versions(u64::MAX, Allowance { weight: -9.0, bytes: 0.0 });
+        if surplus.is_empty() {
+            break;
+        }
+        log.commit("", Change::ForgetVersions(surplus));
     }
 }
 

@@ -112,6 +112,7 @@ impl<F: Fleet> Steward<'_, F> {
             } else {
                 list.segments()
             };
+            let is_urgent = is_urgent || partition.is_some_and(|it| it.of < snapshot.partitions);
             for stored in due.iter().filter(|it| self.can_replace(it, is_urgent, &view, snapshot)) {
                 candidates.entry(partition).or_default().push(stored.clone());
             }

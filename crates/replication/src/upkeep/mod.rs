@@ -36,7 +36,7 @@ mod survey;
 mod sweep;
 mod versions;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -93,6 +93,8 @@ pub struct UpkeepStatus {
     pub short_segments: u64,
     /// Those of them with none.
     pub unreachable_segments: u64,
+    /// The same two counts by table id, of the segments that a worker lacks though the catalog says that it has them.
+    pub missing: BTreeMap<u64, (usize, usize)>,
     /// Files that only an undo or an earlier version needs, and of which no worker has a copy.
     pub lost_earlier_files: u64,
     /// It has looked at the files of the workers that had started by this version.

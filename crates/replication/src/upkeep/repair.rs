@@ -163,6 +163,11 @@ impl<'a> View<'a> {
         hosts.count() >= self.wanted.max(1)
     }
 
+    /// Whether those are also in as many zones as they should be.
+    pub fn needs_no_spare(&self, stored: &Stored) -> bool {
+        self.is_sound(stored) && self.are_enough(&self.standing(stored).collect_vec())
+    }
+
     pub fn is_reachable(&self, stored: &Stored) -> bool {
         self.standing(stored).next().is_some()
     }
@@ -238,6 +243,17 @@ impl<'a> View<'a> {
                 let mend = self.mend(stored, partition, spares, is_sound);
                 status.short_segments += u64::from(!mend.is_optional);
                 status.unreachable_segments += u64::from(mend.sources.is_empty());
+                let lacks_it = |name| {
+                    self.survey.workers.get(name).is_some_and(|it| it.missing.contains(&stored.info.id))
+                };
+                if !is_sound
+                    && self.snapshot.tables.contains_key(&table.name)
+                    && stored.holders.iter().any(lacks_it)
+                {
+                    let (short, unreachable) = status.missing.entry(table.id).or_default();
+                    (*short, *unreachable) =
+                        (*short + 1, *unreachable + usize::from(mend.sources.is_empty()));
+                }
                 let is_unlisted = mend.targets.iter().any(|target| !stored.holders.contains(target));
                 if !mend.sources.is_empty() && (mend.bytes() > 0 || is_unlisted || !mend.surplus.is_empty()) {
                     mends.push(mend);

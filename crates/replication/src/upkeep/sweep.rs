@@ -128,8 +128,8 @@ impl<F: Fleet> Steward<'_, F> {
             };
             files.retain(|id| !past.contains_key(id));
             files.retain(|id| match snapshot.segment(*id) {
-                // A spare copy is worth keeping until the listed ones are all there.
-                Some(stored) => !stored.holders.contains(worker) && view.is_sound(stored),
+                // A spare copy is worth keeping until the listed ones are all there, and in two zones if they can be.
+                Some(stored) => !stored.holders.contains(worker) && view.needs_no_spare(stored),
                 None => !(referenced.contains(id) || in_use.uncommitted.contains(id) || may_be_wanted(id)),
             });
         }

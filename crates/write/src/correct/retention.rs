@@ -18,6 +18,7 @@ use ballpark_catalog::{Change, History, Reckoning, Revision, Snapshot, Table};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::quoted;
 use ballpark_storage::SegmentVersion;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -89,8 +90,20 @@ impl Expiry {
 
     /// The condition of the rows that are due, counting back from that day.
     pub(super) fn due_on(&self, day: i64) -> Option<String> {
-        Some(format!("{} < {}", self.column, date_literal(self.rule.limit(day)?)?))
+        self.before(self.rule.limit(day)?)
     }
+
+    fn before(&self, day: i64) -> Option<String> {
+        Some(format!("{} < {}", self.column, date_literal(day)?))
+    }
+}
+
+/// The last day before the `limit` at which no segment would be cut, if any lies wholly before it.
+fn edge_before(limit: i64, table: &Table) -> Option<i64> {
+    let spans = table.segments.iter().filter_map(|stored| table.days_of(stored)).sorted().collect_vec();
+    let edge =
+        spans.iter().rfold(limit, |edge, &(first, last)| if last < edge { edge } else { edge.min(first) });
+    (spans.first()?.0 < edge && edge < limit).then_some(edge)
 }
 
 /// What must still be true when expired rows are deleted: the table has the same retention, which may still count from the same
@@ -155,18 +168,17 @@ impl Writes {
                 let day = self.reckon(&snapshot, table, &expiry, &mut its).await;
                 found.0.lock().insert(table.id, its);
                 let Some(day) = day? else { return Ok(0) };
-                let Some((due, on_day)) = expiry.due_on(day).zip(on_day(&expiry.column, day)) else {
-                    return Ok(0);
-                };
-                let plan = self.plan_deletion(&table.name, Some(&due)).await?;
-                let on_day = self.plan_deletion(&table.name, Some(&on_day)).await?;
-                if on_day.table.id != table.id {
-                    return Ok(0);
+                let Some(limit) = expiry.rule.limit(day) else { return Ok(0) };
+                match self.expire_before(limit, table, &expiry, day).await {
+                    // Whole files go without a mask, which makes room for one.
+                    Err(error)
+                        if error.code == Code::DiskFull
+                            && let Some(edge) = edge_before(limit, table) =>
+                    {
+                        self.expire_before(edge, table, &expiry, day).await
+                    }
+                    outcome => outcome,
                 }
-                let rows_of_the_day = Search::by_condition(&on_day)?.only_counting();
-                let expired =
-                    Some(Grounds { expiry, counted_from: day, table: on_day.table, rows_of_the_day });
-                correct(self, &plan, Besides { expired, ..Besides::default() }).await
             };
             match deleting.await {
                 Ok(0) => {}
@@ -175,6 +187,20 @@ impl Writes {
             }
         }
         outcome
+    }
+
+    /// Deletes the rows before the day `limit`, which are due when counting from `day`.
+    async fn expire_before(&self, limit: i64, table: &Table, expiry: &Expiry, day: i64) -> Result<u64> {
+        let Some((due, on_day)) = expiry.before(limit).zip(on_day(&expiry.column, day)) else { return Ok(0) };
+        let plan = self.plan_deletion(&table.name, Some(&due)).await?;
+        let on_day = self.plan_deletion(&table.name, Some(&on_day)).await?;
+        if on_day.table.id != table.id {
+            return Ok(0);
+        }
+        let rows_of_the_day = Search::by_condition(&on_day)?.only_counting();
+        let grounds =
+            Grounds { expiry: expiry.clone(), counted_from: day, table: on_day.table, rows_of_the_day };
+        correct(self, &plan, Besides { expired: Some(grounds), ..Besides::default() }).await
     }
 
     /// The day to count back from, if that can be told now and is established. The catalog is told of it.
