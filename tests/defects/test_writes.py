@@ -284,7 +284,7 @@ def test_two_replacements_of_the_same_rows_are_undone_oldest_first(up):
 def test_replaced_rows_come_back_as_a_correction_that_matched_nothing_would_have_left_them(up, statement):
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 100))
-    cluster.run("load", "t", parquet(cluster, "empty.parquet", ids(0, 0)), "--replace", "--load-id", "wrong")
+    cluster.run("load", "t", parquet(cluster, "empty.parquet", ids(0, 0)), "--replace-where=TRUE", "--load-id", "wrong")
     cluster.both(statement)
     cluster.run("undo", "t", "wrong")
     cluster.check("SELECT * FROM t")
