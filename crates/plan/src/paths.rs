@@ -1,7 +1,7 @@
 //! A typed query takes one of two paths: online, with estimates, or exact only.
 
 use ballpark_error::{Code, Result};
-use ballpark_sql::{Planned, Typed, dialect, obstacle, once};
+use ballpark_sql::{Planned, Typed, dialect};
 use datafusion::logical_expr::LogicalPlan;
 
 use crate::{Avoided, ExactPlan, OnlinePlan, online, values};
@@ -14,9 +14,6 @@ pub fn online(query: &Typed, avoided: &Avoided) -> Result<Planned<OnlinePlan>> {
     // If the partitions are no shard keys, it is the window that stands in the way.
     let by_first_rows = online::firsts::as_groups(&simplified).ok().flatten().and_then(|it| plan(&it).ok());
     match by_first_rows.map_or_else(|| plan(&simplified), Ok) {
-        Ok((_, Some(_))) if once::reads_picks(&simplified) => Ok(obstacle(
-            "its exact answer takes a second pass, which might break the ties of its ASOF JOIN or its first rows otherwise",
-        )),
         Ok((mut plan, why)) => {
             plan.second_pass =
                 why.map(|why| exact(query, why)?.widened(query.snapshot, avoided)).transpose()?;

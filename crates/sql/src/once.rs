@@ -249,25 +249,6 @@ pub fn random_steps(plan: &LogicalPlan) -> usize {
     steps
 }
 
-/// Whether an aggregation reads rows that were each picked from several which may tie. Another plan may pick others.
-pub fn reads_picks(query: &LogicalPlan) -> bool {
-    let picks = |step: &LogicalPlan| {
-        match step {
-        LogicalPlan::Window(_) => true,
-        LogicalPlan::Join(join) => crate::asof::is_one(join),
-        LogicalPlan::Aggregate(it) => it.aggr_expr.iter().any(|call| {
-            matches!(call.clone().unalias(), Expr::AggregateFunction(call) if ORDERED.contains(&call.func.name()))
-        }),
-        _ => false,
-    }
-    };
-    let outermost = std::iter::successors(Some(query), |step| step.inputs().first().copied());
-    outermost
-        .into_iter()
-        .find(|step| matches!(step, LogicalPlan::Aggregate(_)))
-        .is_some_and(|it| has(it.inputs()[0], picks))
-}
-
 /// How many steps of an aggregation and its subqueries might not give the same rows twice. Its own sums do not count.
 pub fn unsteady_steps(aggregation: &LogicalPlan) -> usize {
     let mut steps = 0;

@@ -30,6 +30,9 @@ pub fn qualified(mut statement: Statement, snapshot: &Snapshot) -> Result<Statem
     if let ControlFlow::Break(error) = statement.visit(&mut qualify) {
         return Err(error);
     }
+    if qualify.items.iter().all(|item| item.schema.is_none()) {
+        return Ok(statement);
+    }
     let outcome = visit_expressions_mut(&mut statement, |expr| match expr {
         Expr::CompoundIdentifier(parts) => flow(qualify.shorten(parts)),
         _ => ControlFlow::Continue(()),
@@ -74,7 +77,7 @@ struct Qualify<'a> {
 /// DataFusion takes `t.x` and `s.t.x` for one column, so it cannot tell items apart that differ only in their schemas.
 #[derive(Clone, PartialEq)]
 struct FromItem {
-    /// `None` for an alias or a WITH table.
+    /// `None` for an alias, a WITH table, or a table in `public`.
     schema: Option<String>,
     name: String,
 }
@@ -103,7 +106,8 @@ impl Qualify<'_> {
         let [.., schema, table, _] = &column[..] else { return Ok(()) };
         let written = normalize(schema);
         let Ok(schema) = self.snapshot.schema_named(&written) else { return Ok(()) };
-        let item = FromItem { schema: Some(schema.into()), name: normalize(table) };
+        let item =
+            FromItem { schema: (schema != PUBLIC_SCHEMA).then(|| schema.into()), name: normalize(table) };
         if self.items.contains(&item) {
             item.require_no_namesake(&self.items)?;
             column.drain(..column.len() - 2);
@@ -135,7 +139,7 @@ impl Qualify<'_> {
                 FromItem { schema: None, name: normalize(&alias.name) }
             }
             Table { name, .. } if let Ok((schema, name)) = parts_of(name) => {
-                FromItem { schema: schema.or(is_stored.then(|| PUBLIC_SCHEMA.into())), name }
+                FromItem { schema: schema.filter(|it| it != PUBLIC_SCHEMA), name }
             }
             _ => return Ok(()),
         };
