@@ -30,7 +30,7 @@ class Provider:
         self.refresh_token: str | None = None
         # What each renewal says, if it only repeats its sign-in.
         self.repeated: dict | None = None
-        self.renewals = 0
+        self.renewals, self.renews_id_tokens = 0, True
         self.refused: list[str] = []
         endpoints = {f"{name}_endpoint": f"{self.url}/{name}" for name in ("authorization", "token", "userinfo")}
         discovery = {"issuer": self.url, "jwks_uri": f"{self.url}/keys", **endpoints}
@@ -54,6 +54,8 @@ class Provider:
             claims |= self.repeated
             self.renewals += 1
         signed = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "EdDSA"}, claims))
+        if "refresh_token" in flask.request.form and not self.renews_id_tokens:
+            return tokens, 200
         return {**tokens, "id_token": f"{signed}.{encoded(self.key.sign(signed.encode()))}"}, 200
 
     def user_info(self) -> tuple[dict, int]:
@@ -71,15 +73,20 @@ def provider() -> Iterator[Provider]:
 
 
 @pytest.fixture(scope="module")
-def url(tmp_path_factory: pytest.TempPathFactory, provider: Provider) -> Iterator[str]:
+def signing_in(tmp_path_factory: pytest.TempPathFactory, provider: Provider) -> Iterator[Cluster]:
     folder = tmp_path_factory.mktemp("strict")
     (folder / "secret").write_text(SECRET)
     flags = [f"issuer={provider.url}", "client-id=ballpark", f"secret-file={folder}/secret"]
     flags += ["role=pricing=loader,ada@example.com=reader,bo@example.com=admin"]
     cluster = Cluster(folder / "cluster")
     cluster.manage("up", "--workers=1", *(f"--coordinator-flag=--oidc-{flag}" for flag in flags))
-    yield cluster.urls[0]
+    yield cluster
     cluster.manage("down")
+
+
+@pytest.fixture(scope="module")
+def url(signing_in: Cluster) -> str:
+    return signing_in.urls[0]
 
 
 def sign_in(provider: Provider, url: str, claims: dict, info: dict | None) -> dict:
@@ -222,3 +229,36 @@ def test_a_refusal_ends_the_sessions_up_to_its_sign_in_and_no_later_one(provider
         assert time.monotonic() < deadline
         time.sleep(0.1)
     assert is_known(url, later)
+
+
+def wait_for_end(url: str, session: str) -> None:
+    deadline = time.monotonic() + 60
+    while is_known(url, session):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+@pytest.mark.parametrize("renewal", ["no_id_token", "new_address"])
+def test_a_session_ends_with_its_group_whatever_the_renewal_is_like(provider: Provider, url: str, renewal: str) -> None:
+    fay = {**ADA, "email": f"{renewal}@example.com", "groups": ["pricing", "hr"]}
+    provider.refresh_token, provider.renews_id_tokens = renewal, renewal != "no_id_token"
+    session = sign_in(provider, url, fay, fay)["token"]
+    assert is_known(url, session)
+    provider.info = provider.claims = {**fay, "email": "new@example.com", "groups": ["pricing"]}
+    wait_for_end(url, session)
+    provider.refresh_token, provider.renews_id_tokens = None, True
+
+
+def test_a_session_outlasts_its_id_token_only_while_it_is_renewed(provider: Provider, signing_in: Cluster) -> None:
+    # An ID token is taken for a minute after it has expired, since clocks differ.
+    url, gus = signing_in.urls[0], {**ADA, "email": "gus@example.com", "exp": int(time.time()) - 2}
+    provider.refresh_token = None
+    fresh, unrenewed = (sign_in(provider, url, claims, {})["token"] for claims in (ADA, gus))
+    provider.refresh_token, provider.repeated = "gus", {"exp": 2**32}
+    renewed = sign_in(provider, url, gus, {})["token"]
+    assert [is_known(url, session) for session in (fresh, unrenewed, renewed)] == [True, False, True]
+    signing_in.manage("stop", "coordinator-0")
+    signing_in.manage("start", "coordinator-0")
+    wait_for_end(url, renewed)
+    assert is_known(url, fresh)
+    provider.refresh_token = provider.repeated = None

@@ -1,9 +1,10 @@
 """No copy, renaming or restore gives rows another reader, and a name means one table to every command."""
 
+import psycopg
 import pytest
 from harness import eventually
 from test_backups import held_at
-from test_clients_and_rights import ONE, attempt, run, user
+from test_clients_and_rights import ONE, attempt, postgres, run, user
 
 
 @pytest.fixture
@@ -109,3 +110,20 @@ def test_a_load_an_export_and_a_restore_read_a_name_as_sql_does(cluster, name, t
     cluster.sql("DROP TABLE t")
     assert restore(cluster, "pay", "--as", name).returncode == 0
     assert [row[0] for row in cluster.sql("SHOW TABLES") if row[0] != "query_history"] == ["pay", "t"]
+
+
+def test_nothing_comes_to_lie_in_a_schema_that_was_dropped(cluster):
+    run(cluster, "CREATE SCHEMA s", "CREATE TABLE s.old (x INT)")
+    with postgres(cluster) as db, pytest.raises(psycopg.Error, match="schema s has been dropped"):
+        db.execute("BEGIN; CREATE TABLE s.new (x INT)")
+        cluster.sql("DROP SCHEMA s CASCADE")
+        db.execute("COMMIT")
+    assert attempt(cluster, 'UNDROP TABLE "s.old"') is None
+    run(cluster, "CREATE SCHEMA s", "UNDROP TABLE s.old")
+
+
+def test_a_reader_with_create_brings_their_own_table_back(cluster):
+    run(cluster, "CREATE SCHEMA s", "GRANT CREATE ON SCHEMA s TO ada")
+    for sql in "CREATE TABLE s.t AS SELECT 1 AS x", "DROP TABLE s.t", "UNDROP TABLE s.t":
+        cluster.sql(sql, token=cluster.ada)
+    assert reads(cluster, "s.t")

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from harness import eventually
 from test_backup_versions import back_up, bucket, keys, restored, shared_bucket, totals, versions  # noqa: F401
 from test_kept_and_restored import FAULTS
 from test_overtaken_backups import break_lock, cluster, remake, slow_backup  # noqa: F401
@@ -110,3 +111,35 @@ def test_a_place_leaves_the_format_that_commands_without_versions_would_prune(cl
     back_up(cluster, place)
     assert json.loads((place / "backup.json").read_text())["format"] > 9
     assert {version: restored(cluster, place, "t", version) for version in made} == made
+
+
+def test_a_damaged_file_of_an_earlier_version_is_copied_again_or_named(cluster, tmp_path):  # noqa: F811
+    place = tmp_path / "backup"
+    [(version, wanted)] = back_up_days(cluster, place, 1).items()
+    tables = json.loads((place / "backup.json").read_text())["tables"]
+    [segment] = next(table["segments"] for table in tables if table["name"] == "t")
+    (place / f"segments/{segment}.segment").write_bytes(b"damaged")
+    remake(cluster, "t", 2)
+    assert segment in cluster.run("backup", place).stderr or restored(cluster, place, "t", version) == wanted
+
+
+def test_a_place_in_no_known_store_is_refused(cluster, tmp_path):  # noqa: F811
+    assert "not a place in an object store" in cluster.run("backup", "gcs://vault/x", cwd=tmp_path, check=False).stderr
+
+
+@pytest.mark.parametrize(("counted", "kept"), [("2024-01-01", 3), ("2020-03-03", 1)])
+def test_a_restore_confirms_a_counted_day_only_near_rows(cluster, tmp_path, counted, kept):  # noqa: F811
+    place, days = tmp_path / "backup", "SELECT DATE '2020-01-01' + i::INT * 30 AS day FROM range(3) r(i)"
+    cluster.load(name := f"days{kept}", days, "--time-column day")
+    cluster.run("backup", place)
+    [table] = (it for it in json.loads((place / "backup.json").read_text())["tables"] if it["name"] == name)
+    edit(place / "backup.json", tables=[table | {"retention": "10 days", "newest_day": counted}])
+    cluster.sql(f"DROP TABLE {name}")
+    cluster.run("restore", place, name)
+
+    def has_settled():
+        tables = json.loads(cluster.run("status", "--json").stdout)["tables"]
+        return any(it.get("jump") or it["rows"] < 3 for it in tables if it["name"] == name)
+
+    eventually(has_settled)
+    assert cluster.sql(f"SELECT COUNT(*) FROM {name}") == [[kept]]

@@ -370,7 +370,6 @@ def test_JP10_a_folder_that_was_copied_to_a_bucket_takes_the_next_backup(up, sto
         store.succeeds(cluster, "backup", f"s3://vault/{place}")
 
 
-@pytest.mark.xfail(reason="JP11")
 def test_JP11_a_backup_outlasts_one_connection_that_is_reset(up, store):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
@@ -381,7 +380,6 @@ def test_JP11_a_backup_outlasts_one_connection_that_is_reset(up, store):
         store.succeeds(cluster, "backup", f"s3://vault/{place}")
 
 
-@pytest.mark.xfail(reason="JP12")
 def test_JP12_a_backup_outlasts_one_conflict_that_asks_to_be_tried_again(up, store):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
@@ -392,7 +390,6 @@ def test_JP12_a_backup_outlasts_one_conflict_that_asks_to_be_tried_again(up, sto
         store.succeeds(cluster, "backup", f"s3://vault/{place}")
 
 
-@pytest.mark.xfail(reason="JP13")
 def test_JP13_an_export_gets_through_a_link_of_ten_megabits(up, store):
     cluster = up(SMALL)
     load_noise(cluster, 2_400_000)
@@ -412,7 +409,6 @@ def test_JP13_an_export_gets_through_a_link_of_ten_megabits(up, store):
     store.succeeds(cluster, "export", "noise", "s3://vault/noise.parquet")
 
 
-@pytest.mark.xfail(reason="JP14")
 @pytest.mark.parametrize("name", ["late.parquet", "SlowDowns/2026.parquet"])
 def test_JP14_an_export_that_has_landed_is_not_reported_as_failed(up, store, name):
     cluster = up(SMALL)
@@ -426,7 +422,6 @@ def test_JP14_an_export_that_has_landed_is_not_reported_as_failed(up, store, nam
     assert (done.returncode == 0) == has_landed, done.stderr
 
 
-@pytest.mark.xfail(reason="JP15")
 def test_JP15_an_export_that_fails_leaves_no_parts(up, store):
     cluster = up(SMALL)
     load_noise(cluster, 1_000_000)
@@ -439,7 +434,6 @@ def test_JP15_an_export_that_fails_leaves_no_parts(up, store):
         assert [sorted(parts) for parts in store.uploads.values()] == []
 
 
-@pytest.mark.xfail(reason="JP16")
 def test_JP16_a_file_that_google_stores_in_gzip_is_loaded(up, store):
     cluster = up(SMALL)
     plain = b"n\n" + b"1\n" * 1000

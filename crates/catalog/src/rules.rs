@@ -15,6 +15,7 @@ use crate::{
 
 pub(crate) fn check(history: &History, entry: &Change) -> Result<()> {
     check_part(history, entry)?;
+    history.latest().require_schemas_of(entry)?;
     history.latest().require_nothing_opened(entry)
 }
 

@@ -7,8 +7,8 @@ use std::time::UNIX_EPOCH;
 use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, History, Origin, PUBLIC, QUERY_HISTORY,
-    RestoredReceipt, SchemaChange, Snapshot, Stored, Table, View, is_staged_by_a_load, is_temporary,
-    personal_schema_of, staging_name,
+    RestoredReceipt, Retention, SchemaChange, Snapshot, Stored, Table, View, is_staged_by_a_load,
+    is_temporary, personal_schema_of, staging_name,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_lake::BackedUpSegment;
@@ -183,6 +183,13 @@ fn entry_of(stored: &Arc<Stored>) -> String {
 impl BackedUpTable {
     pub fn segment_files(&self) -> Result<Vec<BackedUpSegment>> {
         self.segments.iter().map(|entry| BackedUpSegment::parse(entry)).collect()
+    }
+
+    /// The longest gap in its days that its retention passes.
+    pub fn max_gap(&self) -> i64 {
+        let retention =
+            self.retention.clone().map(|interval| Retention { interval, max_gap_days: self.max_gap_days });
+        Rule::of(retention.as_ref()).max_gap
     }
 
     /// Its segments and their mask files, each once.

@@ -3,14 +3,12 @@
 use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::buffered::BufWriter;
-use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
-use tokio::io::AsyncWriteExt;
+use object_store::{GetOptions, GetRange, ObjectMeta, PutMode, UpdateVersion};
 
 use super::http::unanswered_removals;
-use super::{canonical, failure, split, store_of, wait, without_secrets};
+use super::{canonical, failure, parts, split, store_of, wait};
 
-/// Each request has a time limit, so a large object goes in pieces.
+/// Each request has a time limit, so a large object is read in pieces.
 const PIECE_BYTES: u64 = 8 << 20;
 const PIECES_AT_ONCE: usize = 4;
 
@@ -125,17 +123,8 @@ impl Bucket {
     /// The object appears whole or not at all.
     pub fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let (store, key) = store_of(&self.place_of(name))?;
-        if bytes.len() as u64 <= PIECE_BYTES {
-            return wait(store.put(&key, bytes.into())).map(drop).map_err(self.failure(name));
-        }
-        let mut writer =
-            BufWriter::with_capacity(store, key, PIECE_BYTES as usize).with_max_concurrency(PIECES_AT_ONCE);
-        let mut pieces = bytes.chunks(PIECE_BYTES as usize).map(|piece| bytes.slice_ref(piece));
-        let written =
-            pieces.try_for_each(|piece| wait(writer.put(piece))).inspect_err(|_| _ = wait(writer.abort()));
-        written.map_err(self.failure(name))?;
-        wait(writer.shutdown())
-            .map_err(|error| Error::transient(Code::StoreUnreachable, without_secrets(error)))
+        let pieces = bytes.chunks(parts::PIECE_BYTES).map(|piece| Ok(bytes.slice_ref(piece)));
+        parts::write(&store, &key, pieces).map_err(|error| error.during(self.place_of(name)))
     }
 
     /// Returns false, and writes nothing, unless the object is still as it was `found`, or still absent. The store decides that

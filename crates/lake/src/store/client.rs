@@ -8,6 +8,11 @@ use reqwest::{Certificate, Client, NoProxy, Proxy};
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
+/// For how long a request may take, if that is limited.
+pub fn time_limit(options: &ClientOptions) -> Option<Duration> {
+    humantime::parse_duration(&options.get_config_value(&Key::Timeout)?).ok()
+}
+
 pub fn following_no_redirect(options: &ClientOptions) -> Result<Client, Failure> {
     let text = |key| options.get_config_value(&key);
     let is_on = |key| {

@@ -5,19 +5,24 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
-use reqwest::header::{ETAG, LOCATION};
+use reqwest::header::{ACCEPT_ENCODING, ETAG, HeaderValue, LOCATION};
 use reqwest::{Method, StatusCode};
 
 use super::aws::Profile;
-use super::client::following_no_redirect;
+use super::client::{following_no_redirect, time_limit};
+use super::large_request;
 use super::retry::{is_busy, pauses};
 use crate::odd_keys;
+
+/// The stores' client repeats an interrupted request only if it takes that for idempotent, which many writes are not.
+const INTERRUPTIONS_OF_A_WRITE: usize = 2;
 
 static UNANSWERED_REMOVALS: AtomicU64 = AtomicU64::new(0);
 
@@ -29,12 +34,16 @@ pub fn unanswered_removals() -> u64 {
 #[derive(Debug, Default)]
 pub struct Connector {
     pub profile: Option<Arc<Profile>>,
+    /// Google's store otherwise unpacks an object that it keeps in gzip, and then gives no range of it.
+    pub accepts_gzip: bool,
 }
 
 #[derive(Debug)]
 struct Service {
-    client: HttpClient,
+    client: reqwest::Client,
+    time_limit: Option<Duration>,
     profile: Option<Arc<Profile>>,
+    accepts_gzip: bool,
 }
 
 /// The stores' client has no kind of error for a listing that the user may not have.
@@ -52,8 +61,9 @@ impl std::error::Error for ListingRefused {}
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
-        let client = HttpClient::new(following_no_redirect(options).map_err(unusable)?);
-        Ok(HttpClient::new(Service { client, profile: self.profile.clone() }))
+        let (client, time_limit) = (following_no_redirect(options).map_err(unusable)?, time_limit(options));
+        let (profile, accepts_gzip) = (self.profile.clone(), self.accepts_gzip);
+        Ok(HttpClient::new(Service { client, time_limit, profile, accepts_gzip }))
     }
 }
 
@@ -61,7 +71,7 @@ impl HttpConnector for Connector {
 impl HttpService for Service {
     /// Any request may be repeated, since a write here always puts the same bytes in the same place.
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let mut pauses = pauses();
+        let (mut pauses, mut interruptions) = (pauses(), 0..INTERRUPTIONS_OF_A_WRITE);
         loop {
             let outcome = self.attempt(request.clone()).await;
             let is_answered = |reply: &HttpResponse| {
@@ -76,6 +86,9 @@ impl HttpService for Service {
                     self.profile.as_ref().is_some_and(|profile| profile.sign_if_renewed(&mut request))
                 }
                 Ok(status) => is_busy(status),
+                Err(error) if error.kind() == HttpErrorKind::Interrupted => {
+                    !request.method().is_safe() && interruptions.next().is_some()
+                }
                 Err(error) => has_hung(error),
             };
             match pauses.next().filter(|_| is_worth_repeating) {
@@ -88,10 +101,17 @@ impl HttpService for Service {
 }
 
 impl Service {
-    async fn attempt(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn attempt(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_download = request.method() == Method::GET && !is_listing(&request);
         let is_write = [Method::PUT, Method::POST].contains(request.method());
-        let reply = self.client.execute(request).await?;
+        if self.accepts_gzip && request.method().is_safe() && is_of_an_object(&request) {
+            request.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        let reply =
+            match self.time_limit.filter(|_| request.body().content_length() >= large_request::LEAST_BYTES) {
+                Some(limit) => large_request::send(&self.client, request, limit).await?,
+                None => self.client.call(request).await?,
+            };
         if reply.status().is_redirection() && reply.headers().contains_key(LOCATION) {
             let mut refusal =
                 HttpResponse::new(String::from("it sent a redirect, which is not followed").into());
@@ -111,6 +131,12 @@ impl Service {
         head.status = match head.status {
             // S3 gives the status of a bad request to an upload that has hung.
             StatusCode::BAD_REQUEST if has_code("RequestTimeout") => StatusCode::REQUEST_TIMEOUT,
+            // Another write of the object is under way, and S3 asks to be tried again.
+            StatusCode::CONFLICT
+                if has_code("OperationAborted") || has_code("ConditionalRequestConflict") =>
+            {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             // It may also send the status of a write before it knows the outcome.
             StatusCode::OK
                 if is_write
@@ -136,6 +162,11 @@ fn asks_for(request: &HttpRequest, any_of: &[&str]) -> bool {
 
 fn is_listing(request: &HttpRequest) -> bool {
     asks_for(request, &["list-type=2", "comp=list"])
+}
+
+/// Of a request that reads. One for a machine's credentials has this header.
+fn is_of_an_object(request: &HttpRequest) -> bool {
+    !is_listing(request) && !request.headers().contains_key("metadata-flavor")
 }
 
 fn is_removal(request: &HttpRequest) -> bool {

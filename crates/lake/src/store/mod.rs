@@ -7,6 +7,8 @@ mod aws;
 mod bucket;
 mod client;
 mod http;
+mod large_request;
+mod parts;
 mod retry;
 
 use std::io::Read;
@@ -18,7 +20,6 @@ use futures::StreamExt;
 use itertools::Itertools;
 use moka::sync::Cache;
 use object_store::azure::MicrosoftAzureBuilder;
-use object_store::buffered::BufWriter;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::path::Path;
 use object_store::{ObjectStore, RetryConfig};
@@ -115,7 +116,7 @@ fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
             GoogleCloudStorageBuilder::from_env()
                 .with_url(bucket)
                 .with_retry(retry)
-                .with_http_connector(Connector::default())
+                .with_http_connector(Connector { accepts_gzip: true, profile: None })
                 .build()?,
         ),
         scheme if S3.contains(&scheme) => {
@@ -124,7 +125,7 @@ fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
                 builder
                     .with_url(bucket)
                     .with_retry(retry)
-                    .with_http_connector(Connector { profile })
+                    .with_http_connector(Connector { profile, accepts_gzip: false })
                     .build()?,
             )
         }
@@ -140,7 +141,6 @@ fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
 
 /// Writes an object, which appears whole or not at all.
 pub fn upload(place: &str, mut content: impl Read) -> Result<()> {
-    use tokio::io::AsyncWriteExt;
     let (store, key) = store_of(place)?;
     // An object with the name of a folder would hide its files from a load. A writer need not be allowed to list.
     if place.ends_with('/') || key.is_root() || matches!(wait(store.list(Some(&key)).next()), Some(Ok(_))) {
@@ -150,19 +150,12 @@ pub fn upload(place: &str, mut content: impl Read) -> Result<()> {
         );
         return Err(Error::user(Code::BadRequest, message));
     }
-    let mut writer = BufWriter::new(store, key);
-    let unreachable = |error| Error::transient(Code::StoreUnreachable, without_secrets(error));
-    let mut write = || {
-        loop {
-            let mut chunk = Vec::new();
-            if content.by_ref().take(8 << 20).read_to_end(&mut chunk)? == 0 {
-                return Ok(());
-            }
-            wait(writer.put(chunk.into())).map_err(failure)?;
-        }
+    let next_piece = || {
+        let mut piece = Vec::new();
+        let read = content.by_ref().take(parts::PIECE_BYTES as u64).read_to_end(&mut piece);
+        read.map(|bytes| (bytes > 0).then(|| piece.into())).map_err(Error::from).transpose()
     };
-    let written: Result<()> = write().inspect_err(|_| _ = wait(writer.abort()));
-    written.and_then(|()| wait(writer.shutdown()).map_err(unreachable)).map_err(|error| error.during(place))
+    parts::write(&store, &key, std::iter::from_fn(next_piece)).map_err(|error| error.during(place))
 }
 
 /// Requests have threads of their own, so that a large read delays no query's messages.

@@ -84,6 +84,10 @@ struct Session {
     /// What it is revoked by, if the provider refuses to renew its sign-in.
     #[serde(default)]
     id: String,
+    /// When the ID token of its sign-in expires. From then on it lasts only while a coordinator asks the provider about it.
+    vouched_until: Option<u64>,
+    /// The name of that coordinator, and what its restart revokes.
+    renewer: Option<(String, String)>,
 }
 
 /// The purpose keeps an attempt from passing for a session.
@@ -152,15 +156,16 @@ impl Oidc {
             ("code_verifier", &attempt.verifier),
         ];
         let tokens = self.redeem(grant, &provider).await?;
-        Ok((self.claims(&tokens, Some(&attempt.nonce), &provider).await?, Renewal::of(&tokens)))
-    }
-
-    async fn claims(&self, tokens: &Value, nonce: Option<&str>, provider: &Discovery) -> Result<Value> {
         let token = tokens["id_token"].as_str().ok_or_else(|| refused("the provider gave no ID token"))?;
-        let mut claims = self.verify(token, provider).await?;
-        if nonce.is_some_and(|nonce| claims["nonce"] != nonce) {
+        let claims = self.verify(token, &provider).await?;
+        if claims["nonce"] != *attempt.nonce {
             return Err(refused("the provider's answer is for another sign-in"));
         }
+        let renewal = Renewal::of(&tokens, &claims);
+        Ok((self.with_user_info(claims, &tokens, &provider).await?, renewal))
+    }
+
+    async fn with_user_info(&self, mut claims: Value, tokens: &Value, provider: &Discovery) -> Result<Value> {
         // A provider may keep all but the subject out of its ID tokens.
         let (name, groups) = (&claims[&self.options.name_claim], &claims[&self.options.groups_claim]);
         if (name.is_null() || groups.is_null())
@@ -207,9 +212,13 @@ impl Oidc {
         self.require_no_escape(claims, &caller, &now.access, users)?;
         let times_shut_out = now.people.times_shut_out(&login_name(&caller.name));
         let id = format!("session {:x}", rand::random::<u128>());
+        let run = self.renewals.run.get().filter(|_| renewal.is_some());
+        let renewer = run.map(|run| (coordinator.name.clone(), run.clone()));
+        let vouched_until = claims["exp"].as_f64().map(|it| it as u64);
         let sign = |caller: &Caller, has_more_groups| {
+            let (caller, id, renewer) = (caller.clone(), id.clone(), renewer.clone());
             let session =
-                Session { caller: caller.clone(), has_more_groups, losses, times_shut_out, id: id.clone() };
+                Session { caller, has_more_groups, losses, times_shut_out, id, vouched_until, renewer };
             self.sign(&purpose_of_sessions(now), self.options.session, session)
         };
         let has_more_groups = sign(&caller, false)?.len() > MAX_TOKEN_BYTES;
@@ -276,9 +285,14 @@ impl Oidc {
     /// One that has a former group has ended. Taking only that group from it could lift the group's limits.
     pub fn session(&self, token: &str, coordinator: &Coordinator) -> Option<Caller> {
         let now = coordinator.catalog.known();
-        let Session { mut caller, has_more_groups, losses, times_shut_out, id } =
+        let Session { mut caller, has_more_groups, losses, times_shut_out, id, vouched_until, renewer } =
             self.open(&purpose_of_sessions(&now), token)?;
+        let is_running = |(name, run): (String, String)| {
+            now.coordinators.contains_key(&name) && !coordinator.is_revoked(&run, &now.people)
+        };
         if now.people.times_shut_out(&login_name(&caller.name)) > times_shut_out
+            || vouched_until.is_some_and(|until| until < get_current_timestamp())
+                && !renewer.is_some_and(is_running)
             || coordinator.is_revoked(&id, &now.people)
         {
             return None;

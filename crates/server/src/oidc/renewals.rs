@@ -3,9 +3,12 @@
 //! That takes a refresh token, which is kept only in this coordinator's memory. A provider refuses one alike for a user who is
 //! disabled and for one who has merely logged out of it. So a refusal ends their sessions, which only the latter can replace, and
 //! leaves their views alone. Each session is revoked singly, since a later sign-in at another coordinator may be what caused the refusal.
+//!
+//! A session that nobody can ask about, since it has no refresh token or its coordinator has restarted, ends with its ID token.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use ballpark_cluster::Caller;
@@ -13,7 +16,7 @@ use ballpark_error::Result;
 use futures::{StreamExt, stream};
 use itertools::{Either, Itertools};
 use parking_lot::Mutex;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::Oidc;
@@ -21,6 +24,8 @@ use crate::gateway::Gateway;
 
 /// Or as often as the provider's own tokens expire.
 const ASK_EVERY: Duration = Duration::from_secs(300);
+/// A provider that has given no answer for so long is taken to have refused.
+const LONGEST_SILENCE: Duration = Duration::from_secs(3600);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 8;
 /// A session is remembered for so long after it has expired, since the clock of another coordinator may be behind.
@@ -32,8 +37,10 @@ type Sessions = HashMap<String, Instant>;
 #[derive(Clone)]
 pub struct Renewal {
     refresh_token: String,
+    subject: Value,
     every: Duration,
     asked: Instant,
+    answered: Instant,
     /// Some providers give no groups at a renewal. So it means none only once they have given some.
     has_given_groups: bool,
     /// Those of its sign-in that every answer since has had.
@@ -49,12 +56,14 @@ enum Answer {
 }
 
 impl Renewal {
-    /// Takes the reply of the provider's token endpoint.
-    pub(super) fn of(tokens: &Value) -> Option<Self> {
+    /// Takes the reply of the provider's token endpoint, and the claims of its ID token.
+    pub(super) fn of(tokens: &Value, claims: &Value) -> Option<Self> {
         Some(Self {
             refresh_token: tokens["refresh_token"].as_str()?.into(),
             every: tokens["expires_in"].as_u64().map_or(ASK_EVERY, Duration::from_secs).min(ASK_EVERY),
+            subject: claims["sub"].clone(),
             asked: Instant::now(),
+            answered: Instant::now(),
             has_given_groups: false,
             groups: Vec::new(),
             sessions: Sessions::new(),
@@ -68,6 +77,8 @@ pub struct Renewals {
     last: Mutex<HashMap<String, Renewal>>,
     /// The catalog is to have these among its revocations, until they have expired.
     refused: Mutex<Sessions>,
+    /// Stands for this process among the revocations, once the coordinator has started again.
+    pub(super) run: OnceLock<String>,
 }
 
 impl Renewals {
@@ -81,7 +92,7 @@ impl Renewals {
 }
 
 impl Oidc {
-    async fn ask_again(&self, renewal: &mut Renewal) -> Result<Answer> {
+    async fn ask_again(&self, user: &str, renewal: &mut Renewal) -> Result<Answer> {
         let provider = self.discover().await?;
         let grant = vec![("grant_type", "refresh_token"), ("refresh_token", &renewal.refresh_token)];
         let tokens = match self.redeem(grant, &provider).await {
@@ -91,8 +102,17 @@ impl Oidc {
         if let Some(next) = tokens["refresh_token"].as_str() {
             renewal.refresh_token = next.into();
         }
-        let claims = self.claims(&tokens, None, &provider).await?;
+        renewal.answered = Instant::now();
+        // A renewal need have no ID token, and the groups are then asked for apart.
+        let claims = match tokens["id_token"].as_str() {
+            Some(token) => self.verify(token, &provider).await?,
+            None => json!({ "sub": renewal.subject, &self.options.name_claim: user, "email_verified": true }),
+        };
+        let claims = self.with_user_info(claims, &tokens, &provider).await?;
         let identity = self.identity(&claims)?;
+        if identity.name != user {
+            return Ok(Answer::Refusal);
+        }
         renewal.has_given_groups |= !claims[&self.options.groups_claim].is_null();
         let is_told = renewal.has_given_groups && !self.has_untold_groups(&claims);
         Ok(if is_told { Answer::Groups(identity.into()) } else { Answer::NoWordOfGroups })
@@ -108,7 +128,18 @@ impl Gateway {
         }
     }
 
+    /// Ends the coordinator's last run, whose refresh tokens are gone. Returns what stands for this one.
+    async fn begin_run(&self) -> Result<String> {
+        let (coordinator, now) = (&self.coordinator, self.coordinator.catalog.latest().await?);
+        let run = |number: usize| format!("run {number} of {}", coordinator.name);
+        let last = (0..).take_while(|&number| coordinator.is_revoked(&run(number), &now.people)).count();
+        coordinator.record_tokens(&HashSet::new(), &[run(last)]).await.map(|()| run(last + 1))
+    }
+
     async fn keep_revoking(&self, renewals: &Renewals) -> Infallible {
+        while self.begin_run().await.map(|run| renewals.run.set(run)).is_err() {
+            sleep(LOOK_EVERY).await;
+        }
         loop {
             sleep(LOOK_EVERY).await;
             let (now, known) = (Instant::now(), self.coordinator.catalog.known());
@@ -142,7 +173,11 @@ impl Gateway {
 
     async fn renew(&self, oidc: &Oidc, user: String, mut renewal: Renewal) {
         let last_asked = std::mem::replace(&mut renewal.asked, Instant::now());
-        let (had, answer) = (renewal.groups.clone(), oidc.ask_again(&mut renewal).await);
+        let had = renewal.groups.clone();
+        let answer = match oidc.ask_again(&user, &mut renewal).await {
+            Err(_) if renewal.answered.elapsed() > LONGEST_SILENCE => Ok(Answer::Refusal),
+            answer => answer,
+        };
         if let Ok(Answer::Groups(identity)) = &answer {
             renewal.groups.retain(|group| identity.groups.contains(group));
         }
@@ -166,8 +201,7 @@ impl Gateway {
         let outcome = match answer {
             // Some providers only repeat what they said at the sign-in. So an answer adds no group, and a later sign-in's word stands.
             Ok(Answer::Groups(identity))
-                if identity.name == user
-                    && groups != had
+                if groups != had
                     && !self.coordinator.has_former_groups(
                         &Caller { groups: had.clone(), ..*identity.clone() },
                         usize::MAX,

@@ -168,9 +168,9 @@ impl Right {
 }
 
 impl Caller {
-    /// What lets a loader drop a table that they make. An `id` of `NO_TABLE` is that of the table which the same entry makes.
+    /// What lets somebody drop a table that they make, and bring it back. An `id` of `NO_TABLE` is that of the table which the same entry makes.
     pub(crate) fn as_owner(&self, table: &str, id: u64) -> Option<Change> {
-        let is_owned = self.role == Role::Loader && personal_schema_of(table).is_none();
+        let is_owned = self.role != Role::Admin && personal_schema_of(table).is_none();
         is_owned.then(|| Change::Schema(SchemaChange::SetOwner { table_id: id, owner: self.name.clone() }))
     }
 }

@@ -29,7 +29,7 @@ use super::lease::Lease;
 
 /// Each notice has a random number as its name, and a file's id on each line.
 const NOTICES: &str = "removals";
-/// Has the [`digest_of`] each file of the newest version, one on each line. Without it, the files are read again.
+/// Has the [`digest_of`] each file that was found sound, one on each line. Without it, the files are read again.
 const CHECKED: &str = "checked";
 
 pub(super) struct Objects {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{Bucket, Found, is_remote};
+use ballpark_lake::{Bucket, Found};
 use ballpark_storage::{SegmentId, Store, create_synced_folder, replace_file};
 use bytes::Bytes;
 use tokio::task::block_in_place;
@@ -40,7 +40,7 @@ impl fmt::Display for Place {
 
 impl Place {
     pub fn new(path: &Path) -> Result<Self> {
-        match path.to_str().filter(|text| is_remote(text)) {
+        match path.to_str().filter(|text| text.contains("://")) {
             Some(remote) => Bucket::new(remote).map(Self::Bucket),
             None => Ok(Self::Folder(path.into())),
         }

@@ -62,8 +62,10 @@ pub(super) struct Pruning {
     /// The last version that has been pruned, now or before.
     pub pruned: Option<u64>,
     lists_to_remove: BTreeSet<u64>,
-    /// `None` while a list that stays is damaged.
-    files_to_keep: Option<HashSet<SegmentId>>,
+    /// Those of the versions that stay, each with the last that has it.
+    pub files: HashMap<SegmentId, u64>,
+    /// No file is removed while a list that stays is damaged.
+    are_all_read: bool,
 }
 
 impl Place {
@@ -114,7 +116,8 @@ impl Place {
             kept: kept.iter().copied().collect(),
             pruned: pruned.iter().copied().chain(last.and_then(|it| it.pruned)).max(),
             lists_to_remove,
-            files_to_keep: damaged.is_empty().then(|| needed_until.into_keys().collect()),
+            files: needed_until.into_iter().map(|(id, until)| (id, versions[until])).collect(),
+            are_all_read: damaged.is_empty(),
         })
     }
 
@@ -122,9 +125,8 @@ impl Place {
     pub fn prune(&self, files: &Files, pruning: Pruning, coming: &Backup) -> Result<()> {
         files.require_still_alone()?;
         self.remove(FOLDER, &Vec::from_iter(pruning.lists_to_remove.into_iter().map(file_name)))?;
-        let Some(mut listed) = pruning.files_to_keep else { return Ok(()) };
-        listed.extend(file_ids(coming)?);
-        files.keep_only(&listed)
+        let listed: HashSet<_> = pruning.files.into_keys().chain(file_ids(coming)?).collect();
+        if pruning.are_all_read { files.keep_only(&listed) } else { Ok(()) }
     }
 }
 

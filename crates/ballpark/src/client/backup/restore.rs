@@ -21,11 +21,13 @@ use ballpark_lake::{File, Reading};
 use ballpark_server::ImportRequest;
 use ballpark_sql::quoted;
 use ballpark_storage::{AS_MARKED, Store, key_names};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::connection::Client;
 use super::super::digits::thousands;
+use super::super::update::Query;
 use super::super::upload::{Load, Source, naming_files};
 use super::super::{announced_client, printable_lines};
 use super::place::{Place, sizes_in};
@@ -410,7 +412,7 @@ async fn restore_owner(client: &Client, table: &BackedUpTable) -> Result<()> {
 
 async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
     let option = |name: &str, value: &str| format!("{name} = '{}'", value.replace('\'', "''"));
-    let newest_day = table.newest_day.as_ref().map(|day| option("newest_day", day));
+    let newest_day = day_to_confirm(client, table).await?.map(|day| option("newest_day", day));
     let retention = table.retention.as_ref().map(|interval| {
         let max_gap = table.max_gap_days.map(|days| format!(", max_gap = '{days} days'"));
         option("retention", &ballpark_plan::with_units(interval)) + &max_gap.unwrap_or_default()
@@ -419,6 +421,24 @@ async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()>
         client.execute(format!("ALTER TABLE {} SET ({options})", quoted(&table.definition.name))).await?;
     }
     Ok(())
+}
+
+/// A backup may be made after the table has lost the rows of its counted day, and before its retention has seen that. To confirm
+/// the day then would confirm the last one before it that has rows, however far back.
+async fn day_to_confirm<'a>(client: &Client, table: &'a BackedUpTable) -> Result<Option<&'a String>> {
+    let definition = &table.definition;
+    let Some((day, column)) = table.newest_day.as_ref().zip(definition.time_column) else {
+        return Ok(table.newest_day.as_ref());
+    };
+    let days = format!("CAST({} AS DATE)", quoted(definition.schema.field(column).name()));
+    let (name, date, gap) =
+        (quoted(&definition.name), format!("DATE '{}'", day.replace('\'', "''")), table.max_gap());
+    let sql = format!(
+        "SELECT 1 FROM {name} WHERE {days} <= {date} HAVING MAX({days}) < {date} - INTERVAL '{gap} days'"
+    );
+    let is_stale =
+        client.query(Query::new(sql)).try_fold(false, async |_, last| Ok(!last.rows.is_empty())).await?;
+    Ok(Some(day).filter(|_| !is_stale))
 }
 
 async fn has_retention(client: &Client, name: &str) -> Result<bool> {

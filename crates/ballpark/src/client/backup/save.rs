@@ -21,7 +21,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use super::super::connection::{Client, GLANCE, RETRY_PAUSE, send};
 use super::super::digits::thousands;
 use super::place::{Files, Place};
-use super::pruning::Ageing;
+use super::pruning::{Ageing, Pruning};
 use super::versions::file_ids;
 use super::{download, list, whole_of};
 
@@ -90,8 +90,9 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
             break (backup, pruning, failure);
         }
     };
+    let checked = check_earlier_files(client, &place, &files, (&pruning, backup.snapshot)).await?;
     if let Files::Bucket(objects) = &*files {
-        block_in_place(|| objects.note_sound(&file_ids(&backup)?))?;
+        block_in_place(|| objects.note_sound(&checked))?;
     }
     place.prune(&files, pruning, &backup)?;
     let versions = 1 + backup.kept.len();
@@ -101,6 +102,28 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
         println!("{place} has {versions} versions, which `ballpark restore --list` shows.");
     }
     failure.map_or(Ok(()), Err)
+}
+
+/// Copies again, or names, each damaged file that only an earlier version has. Returns all the files that are sound.
+async fn check_earlier_files(
+    client: &Client,
+    place: &Place,
+    files: &Arc<Files>,
+    (pruning, newest): (&Pruning, u64),
+) -> Result<Vec<SegmentId>> {
+    let there = files.ids()?;
+    let check = async |(&id, &version): (&SegmentId, &u64)| {
+        if version != newest
+            && let Err(error) = copy(client, version, (id, there.contains(&id)), files.clone()).await
+        {
+            eprintln!("warning: version {version} in {place} needs segment {id}, which may be lost: {error}");
+            return None;
+        }
+        Some(id)
+    };
+    let checked: Vec<_> =
+        stream::iter(&pruning.files).map(check).buffer_unordered(DOWNLOADS_AT_ONCE).collect().await;
+    Ok(checked.into_iter().flatten().collect())
 }
 
 /// Workers that were given other credentials or another endpoint may have written somewhere else.
