@@ -35,3 +35,9 @@ dbt builds `m__dbt_tmp`, renames `m` to `m__dbt_backup`, and renames the first t
 - `UNDROP` gives a table the readers that its name has now.
 
 tests/defects/test_rights_model.py holds all this to a model, by seeded histories.
+
+## A grant and earlier versions (N13)
+
+A grant still opens the rows that were deleted in the day before it. A fix is possible, and was not built. A floor for each table, at its last grant, would take the versions from those
+who could read them all along, and with them their `RESTORE`. A floor for each grantee avoids that, but must be stored, follow renamings and the grants on schemas, and change what
+the manual promises of a grant. The test is marked as expected to fail, in tests/defects/test_no_new_readers.py.

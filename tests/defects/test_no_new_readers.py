@@ -1,10 +1,14 @@
 """No copy, renaming or restore gives rows another reader, and a name means one table to every command."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
 import psycopg
 import pytest
 from harness import eventually
 from test_backups import held_at
-from test_clients_and_rights import ONE, attempt, postgres, run, user
+from test_clients_and_rights import ONE, address, attempt, postgres, run, user
 
 
 @pytest.fixture
@@ -127,3 +131,28 @@ def test_a_reader_with_create_brings_their_own_table_back(cluster):
     for sql in "CREATE TABLE s.t AS SELECT 1 AS x", "DROP TABLE s.t", "UNDROP TABLE s.t":
         cluster.sql(sql, token=cluster.ada)
     assert reads(cluster, "s.t")
+
+
+def test_copies_at_one_moment_do_not_each_take_the_rest_of_a_quota(up):
+    cluster = up(f"{ONE} --coordinators 3")
+    cluster.load("noise", "SELECT (hash(i) >> 1)::BIGINT AS x FROM range(20000) r(i)")
+    cluster.sql("ALTER USER ALL SET private_quota = '250kB'")
+
+    def copy(number):
+        with psycopg.connect(address(cluster, coordinator=number % 3), autocommit=True) as db, suppress(psycopg.Error):
+            together.wait(60)
+            db.execute(f"CREATE TABLE private.t{number} AS SELECT * FROM noise")
+            return True
+        return False
+
+    together = threading.Barrier(6)
+    with ThreadPoolExecutor(6) as pool:
+        assert sum(pool.map(copy, range(6))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="N13: see docs/known-issues.md")
+def test_a_grant_opens_no_row_that_was_deleted_before_it(cluster):
+    cluster.sql("REVOKE SELECT ON pay FROM PUBLIC")
+    version = cluster.last("SELECT 1")["snapshot"]
+    run(cluster, "DELETE FROM pay WHERE amount > 0", "GRANT SELECT ON pay TO ada")
+    assert not attempt(cluster, f"SELECT * FROM pay AT (VERSION => {version})", cluster.ada)

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import threading
 from contextlib import contextmanager
 
 import pytest
@@ -69,3 +70,29 @@ def test_LG01_a_true_fork_is_noticed_after_new_keys(up):
     cluster.kill("worker-0")
     with started(worker_flags(cluster, "worker-0")):
         eventually(lambda: not cluster.alive("coordinator-0") or count_or_none(cluster) is None)
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_new_credentials_shut_the_old_key_out_and_lose_nothing(up, coordinators):
+    cluster = up(f"--workers 2 --coordinators {coordinators}")
+    cluster.load("t", ids(0, 1000))
+    version = cluster.last("SELECT 1")["snapshot"]
+    for sql in "DELETE FROM t WHERE id < 10", "REVOKE SELECT ON t FROM PUBLIC":
+        cluster.sql(sql)
+    before, with_old_key = (addresses(cluster), cluster.sql("SHOW GRANTS")), worker_flags(cluster, "intruder")
+    cluster.manage("down")
+    cluster.run("credentials", "--dir", new := cluster.folder / "new")
+    shutil.copytree(new, cluster.dir / "credentials", ignore=lambda *_: ["tokens"], dirs_exist_ok=True)
+    cluster.manage("up")
+
+    # It is told to trust the new authority, so only its own key stands in its way.
+    shutil.copy(new / "authority.pem", cluster.folder / "keys")
+    with subprocess.Popen([BINARY, *with_old_key], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as old:
+        deadline = threading.Timer(60, old.kill)
+        deadline.start()
+        refusal = next((line for line in old.stdout if "WARN" in line or "error" in line), None)
+        deadline.cancel(), old.kill()
+    print(refusal)
+    assert refusal and (addresses(cluster), cluster.sql("SHOW GRANTS")) == before
+    cluster.load("t", ids(1000, 1005))
+    assert cluster.sql(f"SELECT (SELECT COUNT(*) FROM t), COUNT(*) FROM t AT (VERSION => {version})") == [[995, 1000]]

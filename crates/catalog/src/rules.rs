@@ -19,6 +19,13 @@ pub(crate) fn check(history: &History, entry: &Change) -> Result<()> {
     history.latest().require_nothing_opened(entry)
 }
 
+impl History {
+    /// What the next version would be, unless the rules refuse the entry.
+    pub fn if_allowed(&self, entry: &Change) -> Option<Snapshot> {
+        check(self, entry).ok().map(|()| self.latest().after(entry))
+    }
+}
+
 fn check_part(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
     match change {

@@ -4,7 +4,7 @@
 //!
 //! 1. A cancel either comes before the offer, or is refused.
 //! 2. The files that it names count as offered before it is, so nothing clears them away if the reply never comes.
-//! 3. Its writers' rights are judged on the very version that it lands on, however long it has waited for that.
+//! 3. Its writers' rights and quotas are judged on the very version that it lands on, however long it has waited for that.
 //! 4. The id of its statement, if that has one, is recorded in the same entry.
 //! 5. After an offer that may yet land, no error says that nothing changed.
 //! 6. It has [`Landed`], and is acknowledged only once the catalog's replicas have it.
@@ -66,7 +66,9 @@ impl<'a> Commit<'a> {
     /// For a change that brings no rows and holds no claim. Returns once it may be acknowledged.
     pub async fn define(&self, change: Change, rule: impl Fn(&History) -> Result<()>) -> Result<()> {
         self.cancellation.begin_commit()?;
-        let outcome = self.writes.define_if(self.entry(change), |history| self.permits(history, &rule)).await;
+        let entry = self.entry(change);
+        let outcome =
+            self.writes.define_if(entry.clone(), |history| self.permits(&entry, history, &rule)).await;
         outcome.inspect_err(|error| self.note_failure(error))
     }
 
@@ -116,7 +118,8 @@ impl<'a> Commit<'a> {
     }
 
     async fn append(&self, change: Change, rule: impl Fn(&History) -> Result<()>) -> Result<Arc<Snapshot>> {
-        self.writes.catalog.commit_if(self.entry(change), |history| self.permits(history, &rule)).await
+        let entry = self.entry(change);
+        self.writes.catalog.commit_if(entry.clone(), |history| self.permits(&entry, history, &rule)).await
     }
 
     fn entry(&self, change: Change) -> Change {
@@ -126,9 +129,15 @@ impl<'a> Commit<'a> {
         }
     }
 
-    fn permits(&self, history: &History, rule: impl Fn(&History) -> Result<()>) -> Result<()> {
+    fn permits(
+        &self,
+        entry: &Change,
+        history: &History,
+        rule: impl Fn(&History) -> Result<()>,
+    ) -> Result<()> {
         self.writers.iter().try_for_each(|writer| writer.require_rights(history.latest()))?;
-        rule(history)
+        rule(history)?;
+        self.writers.iter().try_for_each(|writer| writer.require_room_for(entry, history))
     }
 
     fn note_failure(&self, error: &Error) {

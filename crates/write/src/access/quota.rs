@@ -37,11 +37,26 @@ impl Quota {
     pub fn require_room(&self, added: &[Placed], now: &Snapshot) -> Result<()> {
         let own = || now.tables.values().filter(|table| is_personal_to(&table.name, &self.user));
         if !now.tables.contains_key(&self.table) && own().count() >= MOST_TABLES {
-            let message = format!("each user may have {MOST_TABLES} private and temporary tables; drop some");
-            return Err(Error::user(Code::OverQuota, message));
+            return Err(too_many());
         }
         let bytes = own().map(|table| table.bytes()).chain(added.iter().map(|placed| placed.info.bytes));
         if bytes.sum::<u64>() >= self.bytes { Err(self.exceeded()) } else { Ok(()) }
+    }
+
+    /// Of the version that a change lands on, and the next, since another change may have taken the room meanwhile. What adds no
+    /// table and no segment needs none.
+    pub(super) fn require_room_between(&self, now: &Snapshot, next: &Snapshot) -> Result<()> {
+        let [before, after] = [now, next].map(|it| {
+            Vec::from_iter(it.tables.values().filter(|table| is_personal_to(&table.name, &self.user)))
+        });
+        if after.len() > before.len().max(MOST_TABLES) {
+            return Err(too_many());
+        }
+        let [stored_before, stored_after] = [&before, &after].map(|tables| {
+            tables.iter().flat_map(|table| table.segments.iter()).map(|it| it.info.bytes).sum::<u64>()
+        });
+        let is_full = after.iter().map(|table| table.bytes()).sum::<u64>() >= self.bytes;
+        if is_full && stored_after > stored_before { Err(self.exceeded()) } else { Ok(()) }
     }
 
     /// Keeps a load that cannot fit from filling the coordinator's disk first.
@@ -67,4 +82,11 @@ impl Quota {
             format!("the private and temporary tables of {user} may take {bytes} bytes; {advice}"),
         )
     }
+}
+
+fn too_many() -> Error {
+    Error::user(
+        Code::OverQuota,
+        format!("each user may have {MOST_TABLES} private and temporary tables; drop some"),
+    )
 }

@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::{Change, Privilege, SchemaChange, Snapshot, is_staging, personal_schema_of};
+use ballpark_catalog::{Change, History, Privilege, SchemaChange, Snapshot, is_staging, personal_schema_of};
 use ballpark_error::Result;
 use ballpark_plan::{Statement, Write};
 use ballpark_sql::require_writable;
 
-use super::{Caller, Role};
+use super::{Caller, Quota, Role};
 
 const ADDING: &str = "add rows or columns, or change views";
 
@@ -80,6 +80,20 @@ impl Writer {
     /// The same change, in the transaction of `caller`.
     pub fn in_transaction_of(self, caller: &Caller) -> Self {
         Self { caller: Caller { transaction: caller.transaction.clone(), ..self.caller }, ..self }
+    }
+
+    /// Fails if the entry would take their private and temporary tables beyond their quota.
+    pub fn require_room_for(&self, entry: &Change, history: &History) -> Result<()> {
+        let (Right::RoleOn(table, ..)
+        | Right::Privileges(table, _)
+        | Right::Load(table, _)
+        | Right::Drop { table, .. }
+        | Right::Revert { table, .. }) = &self.right
+        else {
+            return Ok(());
+        };
+        let Some(quota) = Quota::on(table, &self.caller, history.latest()) else { return Ok(()) };
+        history.if_allowed(entry).map_or(Ok(()), |next| quota.require_room_between(history.latest(), &next))
     }
 
     /// Fails unless their token is still good, and has all that the change takes under the grants of `now`. Nor may

@@ -1,5 +1,6 @@
 //! The statements about people. They are PostgreSQL's, as far as Ballpark has what they speak of.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
@@ -312,20 +313,33 @@ pub fn read(setting: Setting, text: &str) -> Result<f64> {
     value.ok_or_else(|| Error::user(Code::BadRequest, format!("'{text}' is not {forms}")))
 }
 
+/// The grants on each name that the caller may read, and then on any other table in `public`. New schemas start with others, once
+/// a grant has named that one.
+fn by_relation<'a, T>(
+    caller: &Caller,
+    access: &Access,
+    (named, default): (&'a BTreeMap<String, T>, &'a T),
+) -> impl Iterator<Item = (&'a str, &'a T)> {
+    let public = all_tables_in(PUBLIC_SCHEMA);
+    let rest = match named.get(&public) {
+        Some(own) => vec![("(any other)", own), ("(new schemas)", default)],
+        None => vec![("(any other)", default)],
+    };
+    let named = named.iter().filter(move |(name, _)| **name != public && caller.may_read(access, name));
+    named.map(|(name, grants)| (name.as_str(), grants)).chain(rest)
+}
+
 fn grants(caller: &Caller, access: &Access) -> Result<Statement> {
-    let named = access.readers.iter().map(|(name, readers)| (name.as_str(), readers));
-    let named = named.filter(|(name, _)| caller.may_read(access, name));
-    let shown = named.chain([("(any other)", &access.default_readers)]).map(|(relation, readers)| {
-        let readers = readers.iter().filter(|reader| caller.role == Role::Admin || caller.is(reader));
-        [relation.into(), readers.cloned().collect::<Vec<_>>().join(", ")]
-    });
+    let shown =
+        by_relation(caller, access, (&access.readers, &access.default_readers)).map(|(relation, readers)| {
+            let readers = readers.iter().filter(|reader| caller.role == Role::Admin || caller.is(reader));
+            [relation.into(), readers.cloned().collect::<Vec<_>>().join(", ")]
+        });
     listing(["relation", "readers"], shown.collect())
 }
 
 fn write_grants(caller: &Caller, access: &Access) -> Result<Statement> {
-    let named = access.writers.named.iter().filter(|(name, _)| caller.may_read(access, name));
-    let all =
-        named.map(|(name, grants)| (name.as_str(), grants)).chain([("(any other)", &access.writers.default)]);
+    let all = by_relation(caller, access, (&access.writers.named, &access.writers.default));
     let shown = all.flat_map(|(table, grants)| {
         let seen = grants.iter().filter(|(_, to)| caller.role == Role::Admin || caller.is(to));
         seen.map(move |(privilege, to)| [table.into(), privilege.name().into(), to.clone()])
