@@ -90,9 +90,8 @@ def test_new_credentials_shut_the_old_key_out_and_lose_nothing(up, coordinators)
     with subprocess.Popen([BINARY, *with_old_key], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as old:
         deadline = threading.Timer(60, old.kill)
         deadline.start()
-        refusal = next((line for line in old.stdout if "WARN" in line or "error" in line), None)
+        refusal = next((line for line in old.stdout if "fatal alert" in line), None)
         deadline.cancel(), old.kill()
-    print(refusal)
     assert refusal and (addresses(cluster), cluster.sql("SHOW GRANTS")) == before
     cluster.load("t", ids(1000, 1005))
     assert cluster.sql(f"SELECT (SELECT COUNT(*) FROM t), COUNT(*) FROM t AT (VERSION => {version})") == [[995, 1000]]
