@@ -119,7 +119,7 @@ def test_the_rows_of_an_open_transaction_outlive_the_disks_that_they_were_writte
 def test_a_retiring_worker_that_is_away_stays_while_it_has_the_last_copies_for_an_undo(up):
     cluster = up("--workers 5 --copies 1 --partitions 16 --layout fixed --coordinator-flag=--away-seconds=1")
     cluster.load("t", ids(0, 300_000), "--shard-key id")
-    cluster.load("t", ids(0, 0), "--replace --load-id bad")
+    cluster.load("t", ids(0, 0), "--replace-where=TRUE --load-id bad")
     assert segments(cluster, "worker-4")
     cluster.manage("add")
     cluster.run("retire", "worker-4")

@@ -36,9 +36,11 @@ impl Readers {
         Self { cluster: backup.cluster, is_whole, tables, others }
     }
 
+    /// Deleted keys that come with no table have no readers of their own, and are left to the admins.
     pub fn rename(&mut self, old: &str, new: &str) {
-        let renamed = self.tables.remove(old).map(|it| (new.into(), it));
-        self.tables.extend(renamed);
+        let closed = || BackedUpReaders { name: old.into(), table_id: None, readers: Grantees::new() };
+        let readers = self.tables.remove(old).unwrap_or_else(closed);
+        self.tables.insert(new.into(), readers);
     }
 
     /// Of the tables that have yet to come in. The `rest` is their `schemas`, or in a whole restore all else that the backup closes.
