@@ -15,7 +15,15 @@ use crate::{
 
 pub(crate) fn check(history: &History, entry: &Change) -> Result<()> {
     check_part(history, entry)?;
+    history.latest().require_schemas_of(entry)?;
     history.latest().require_nothing_opened(entry)
+}
+
+impl History {
+    /// What the next version would be, unless the rules refuse the entry.
+    pub fn if_allowed(&self, entry: &Change) -> Option<Snapshot> {
+        check(self, entry).ok().map(|()| self.latest().after(entry))
+    }
 }
 
 fn check_part(history: &History, change: &Change) -> Result<()> {
