@@ -1,13 +1,13 @@
-# A backup did not check the files of its earlier versions (KC06)
+# A backup passed over a damaged file of an earlier version
 
 **Found by.** A model tester of the operator's tools.
 
-**How it showed.** A file in a backup's folder was damaged, and its table was then dropped. The next backup succeeded with no warning, while the cluster still had a sound copy. The restore of the earlier version failed.
+**How it showed.** It exited 0 and said nothing, though a version that it kept could not be restored (KC06).
 
-**Promise.** Each backup to a folder checks the files that are there already, and copies damaged ones again.
+**Cause.** Only the newest version's files were checked.
 
-**Cause.** `copy_all` in crates/ballpark/src/client/backup/save.rs checks only the files of the coming version.
+**Fix.** Those of every kept version are. A damaged one is copied again if the cluster still gives it, and is otherwise named in a warning.
 
-**Test.** `test_KC06_*` in tests/defects/test_upkeep_and_restores.py. Its control keeps the table.
+**Test.** tests/defects/test_pruning.py.
 
-**Open.**
+**Cost.** A backup to a folder reads all the versions' files.

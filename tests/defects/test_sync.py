@@ -22,10 +22,16 @@ from werkzeug.wrappers import Response
 bucket, idle_clusters, up = sources.bucket, test_lake.idle_clusters, test_lake.up
 
 
+def empty_delta_table(folder, **columns):
+    """Unlike a file with no rows, it may replace all of a table's."""
+    deltalake.DeltaTable.create(folder, pa.schema(columns))
+    return folder
+
+
 def test_FA49_sync_loads_a_file_whose_rows_an_undo_did_not_bring_back(up, tmp_path):
     cluster, folder = up(SMALL), tmp_path / "in"
     a, _ = write(folder / "a.csv", "carrier,kg\nAlder,5\n"), write(folder / "b.csv", "carrier,kg\nBirch,70\n")
-    empty = write(tmp_path / "empty.csv", "carrier,kg\n")
+    empty = empty_delta_table(tmp_path / "empty", carrier=pa.string(), kg=pa.int64())
     for table in ("left", "undone"):
         cluster.run("sync", table, folder)
         mistake = cluster.run("load", table, empty, "--replace").stdout.split()[-1].rstrip(".")
@@ -62,10 +68,10 @@ def test_the_record_of_files_and_their_rows_change_together(up, tmp_path, seed):
     """Each file has one row. Whatever is replaced and undone, a file is recorded just if its row is there, once."""
     cluster, chance, folder = up(SMALL), random.Random(seed), tmp_path / "in"
     files = [write(folder / f"{n}.csv", f"n\n{n}\n") for n in range(3)]
-    empty, undone = write(tmp_path / "empty.csv", "n\n"), 0
+    empty, undone = empty_delta_table(tmp_path / "empty", n=pa.int64()), 0
     for table in ("t0", "t1", "t2", "t3"):
         cluster.sql(f"CREATE TABLE {table} (n BIGINT)")
-        loads, recorded = [], {}
+        loads = []
         for _ in range(12):
             if loads and chance.random() < 0.45:
                 load = chance.choice(loads[-3:])
@@ -73,7 +79,7 @@ def test_the_record_of_files_and_their_rows_change_together(up, tmp_path, seed):
                     loads.remove(load)
                     undone += 1
             else:
-                sync = ["sync", table, folder, *[empty] * (str(empty) in recorded)]
+                sync = ["sync", table, folder]
                 replacements = [["load", table, it, "--replace"] for it in (empty, empty, chance.choice(files))]
                 said = cluster.run(*chance.choice([sync, sync, *replacements])).stdout
                 loads += [said.split()[-1].rstrip(".")] * ("as load" in said)

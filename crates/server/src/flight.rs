@@ -36,9 +36,10 @@ use tonic::{Request, Response, Status};
 
 use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length, check_sql};
 use crate::held::held_pieces;
+use crate::instants::zoned_type;
 use crate::liveness::ClientLiveness;
 use crate::precision::{Precision, SETTINGS};
-use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
+use crate::whole::{Whole, pieces, sent_columns, widely_known};
 use crate::{ipc, text};
 
 const CATALOG: &str = "ballpark";
@@ -228,8 +229,13 @@ impl FlightSqlService for Flight {
     ) -> Result<i64, Status> {
         let mut prepared = Prepared::read(&command.prepared_statement_handle)?;
         let Some(literals) = parameters(request.get_mut()).await? else { return Ok(0) };
+        let has_none = literals.is_empty();
         prepared.literals = literals;
-        self.update(&prepared.bound()?, request).await
+        let sql = prepared.bound()?;
+        if has_none {
+            require_meant(&sql, &request).map_err(status)?;
+        }
+        self.update(&sql, request).await
     }
 
     async fn do_action_close_prepared_statement(
@@ -273,7 +279,7 @@ impl FlightSqlService for Flight {
         for table in self.0.listing(&self.caller(request.metadata())?).await.map_err(status)?.relations {
             let fields = table.schema.fields().iter();
             let fields =
-                fields.map(|field| (**field).clone().with_data_type(widely_known(field.data_type())));
+                fields.map(|field| (**field).clone().with_data_type(widely_known(&zoned_type(field))));
             listing.append(
                 CATALOG,
                 &table.namespace,
@@ -307,6 +313,25 @@ fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Statu
         None => Ok(precision),
     };
     SETTINGS.iter().try_fold(usual, set).map_err(status)
+}
+
+/// ADBC sends an empty iterator of parameters just as it sends one run with none. Neither can be assumed of a change that
+/// may take rows away. Other drivers prepare every statement, and mean it.
+fn require_meant(sql: &str, request: &Upload) -> Result<(), Error> {
+    let agent = request.metadata().get("user-agent").and_then(|agent| agent.to_str().ok());
+    let words = Vec::from_iter(text::first_words(sql));
+    let has = |word: &str| words.iter().any(|it| it == word);
+    let only_adds = match text::verb(sql).as_str() {
+        "INSERT" => !has("UPDATE"),
+        "CREATE" => !has("REPLACE"),
+        _ => !text::changes_tables(sql),
+    };
+    if only_adds || !agent.is_some_and(|agent| agent.contains("ADBC")) {
+        return Ok(());
+    }
+    let message = "ADBC sends a prepared change with no parameters alike whether it is to run once or never, so it was \
+                   not run; run it with execute, or without preparing it";
+    Err(Error::user(Code::BadRequest, message))
 }
 
 fn not_one_row() -> Status {
@@ -361,7 +386,10 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
         }
         // Times are kept in UTC, which is what is left once the zone is taken away.
         DataType::Timestamp(unit, Some(_)) => {
-            return literal(&cast(value, &DataType::Timestamp(*unit, None))?);
+            return Ok(format!(
+                "({} AT TIME ZONE 'UTC')",
+                literal(&cast(value, &DataType::Timestamp(*unit, None))?)?
+            ));
         }
         // This refuses the nanoseconds that a cast of its text would cut off.
         DataType::Timestamp(TimeUnit::Nanosecond, None) => {
@@ -405,7 +433,7 @@ fn send(
     notice: String,
 ) -> Response<BoxStream<'static, Result<FlightData, Status>>> {
     let encoder = FlightDataEncoderBuilder::new().with_metadata(notice.into());
-    let encoder = encoder.with_schema(widely_known_columns(schema));
+    let encoder = encoder.with_schema(sent_columns(schema));
     let pieces = pieces.map(|piece| piece.map_err(|error| status(error).into()));
     Response::new(encoder.build(futures::stream::iter(pieces)).map_err(Status::from).boxed())
 }

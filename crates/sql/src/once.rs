@@ -240,6 +240,16 @@ pub fn is_volatile(step: &LogicalPlan) -> bool {
     step.apply_expressions(stop).is_ok_and(|end| end == TreeNodeRecursion::Stop)
 }
 
+/// How many of its steps, and of its subqueries', call `random()` or the like.
+pub fn random_steps(plan: &LogicalPlan) -> usize {
+    let mut steps = 0;
+    _ = plan.apply_with_subqueries(|step| {
+        steps += usize::from(is_volatile(step));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    steps
+}
+
 /// How many steps of an aggregation and its subqueries might not give the same rows twice. Its own sums do not count.
 pub fn unsteady_steps(aggregation: &LogicalPlan) -> usize {
     let mut steps = 0;

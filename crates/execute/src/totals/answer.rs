@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use arrow::array::Array;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width, for_few_pairs};
+use ballpark_estimate::{
+    Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width, for_few_pairs, for_one_order,
+};
 use ballpark_finalize::{Answer, Asked, Groups, Stop};
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{KeyOfAGroup, OnlinePlan, Side, WorkerPlan};
@@ -16,6 +18,7 @@ use crate::sample::{Extent, Focus};
 
 /// A key may have so many more units on a sampled side than the sample suggests: the rule of three.
 const UNSEEN_UNITS: f64 = 3.0;
+const WHOLE_GROUPS: &str = "The stop waits, since each of these groups is read whole or not at all, and larger ones may not have been met.";
 
 /// A value of the focus column that has a group which may be among the largest.
 #[derive(Clone, Copy, Debug)]
@@ -90,11 +93,12 @@ impl Totals {
         };
         let pairs = extent.furthest() * sampling.partitions;
         let mut answer = estimate(plan, &groups, &sample, pairs, asked, stop)?;
-        let are_keys =
-            matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(_))) && asked.interest.is_none();
+        let is_named = |key| asked.interest.as_ref().is_some_and(|it| it.names_key(&plan.finish, key));
+        let are_keys = matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(key)) if !is_named(key));
         // However certain such a group is, those that have not been met may be larger.
         if are_keys && answer.deciding.iter().any(|&group| is_whole(group as usize)) {
             (answer.error, answer.toward) = (None, None);
+            answer.caveats.extend(asked.until.map(|_| WHOLE_GROUPS.into()));
         }
         if let Some(margins) = self.replicates.as_deref() {
             let fractions = &sample.fractions.iter().map(|&left| [left, 1.0]).collect::<Vec<_>>();
@@ -187,7 +191,8 @@ fn estimate(
     asked: &Asked,
     stop: Stop,
 ) -> Result<Answer> {
-    let asked = Asked { confidence: for_few_pairs(asked.confidence, pairs), ..asked.clone() };
+    let confidence = if plan.is_scattered() { asked.confidence } else { for_one_order(asked.confidence) };
+    let asked = Asked { confidence: for_few_pairs(confidence, pairs), ..asked.clone() };
     plan.finish.estimate(groups, sample, &asked, stop)
 }
 

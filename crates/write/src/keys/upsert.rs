@@ -1,5 +1,6 @@
 //! What an upsert makes of the rows that have its keys, be it a statement or a load.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
@@ -11,11 +12,12 @@ use ballpark_exact::{bytes_to_send, checked_rows};
 use ballpark_plan::UpsertPlan;
 use ballpark_replication::ingest::{Identity, Loaded};
 use ballpark_storage::{conform, primary_key};
+use itertools::Itertools;
 
 use super::existing::Existing;
 use super::feed::{Changes, placeholder_version, require_room};
 use super::keyed_write::{Decision, KeyedWrite};
-use super::tombstones::{Tombstones, tombstones_load_id};
+use super::tombstones::{Recording, Tombstones, tombstones_load_id};
 use super::values::{keys_of, one_for_each};
 use super::violations::{key_taken, matched_twice};
 use crate::Writes;
@@ -58,7 +60,13 @@ impl<'a> Proposed<'a> {
             stored.push(new);
         }
         let rows = concat_batches(&table.schema, &stored)?;
-        Ok(Decision { leaves: leaves.into(), count: rows.num_rows() as u64, rows })
+        let leaves = leaves.into();
+        Ok(Decision {
+            passes_over: and_not(&is_there, &leaves)?,
+            leaves,
+            count: rows.num_rows() as u64,
+            rows,
+        })
     }
 }
 
@@ -101,10 +109,16 @@ pub(crate) async fn load_changes(
         Some(tombstones) => tombstones.to_record(writes, changes).await?,
         None => None,
     };
-    let recording = to_record.as_ref().map(|(recorded, deletions)| {
+    let recording = to_record.as_ref().map(|Recording { table: recorded, creation, deletions }| {
         let id = terms.load.as_ref().map(|load| tombstones_load_id(&load.id, changes.digest));
         let load = id.map(|id| Identity { id, ..Identity::default() });
-        applying(writes, recorded, deletions, None, Terms { load, ..Terms::default() })
+        applying(
+            writes,
+            recorded,
+            deletions,
+            None,
+            Terms { load, creation: creation.clone(), ..Terms::default() },
+        )
     });
     let recording = recording.transpose()?;
     applying(writes, table, changes, tombstones, terms)?.commit(recording).await
@@ -113,7 +127,9 @@ pub(crate) async fn load_changes(
 fn applying<'a>(
     writes: &'a Writes,
     table: &'a Arc<Table>,
-    Changes { rows, deletes, are_new, in_doubt, old_rows, version, stores_win_ties, count, .. }: &'a Changes,
+    Changes {
+        rows, deletes, are_new, in_doubt, old_rows, newcomers, version, stores_win_ties, count, ..
+    }: &'a Changes,
     tombstones: Option<Tombstones>,
     terms: Terms,
 ) -> Result<KeyedWrite<'a>> {
@@ -130,6 +146,10 @@ fn applying<'a>(
             .map_or(is_older.values().clone(), |known| is_older.values() & known.inner())
             .into())
     };
+    let compared =
+        old_rows.iter().flat_map(|it| &it.columns).chain(newcomers.iter().flat_map(|it| &it.columns));
+    let wanted = version.iter().chain(compared).copied().unique().collect_vec();
+    let places: HashMap<_, _> = wanted.iter().copied().zip(0usize..).collect();
     let decide = move |existing: &Existing, deleted: Option<&Existing>| {
         let is_there = existing.is_there();
         if let Some(key) =
@@ -144,13 +164,13 @@ fn applying<'a>(
         }
         let applies = and_not(&not(&is_late)?, &was_deleted_since)?;
         let leaves = and(&applies, &is_there)?;
-        if let Some(old_rows) = old_rows {
-            old_rows.require_in(&existing.columns[version.iter().len()..], rows, &leaves)?;
-        }
+        let found =
+            |columns: &[usize]| columns.iter().map(|it| existing.columns[places[it]].clone()).collect_vec();
+        old_rows.iter().try_for_each(|it| it.require_in(&found(&it.columns), rows, &leaves))?;
+        newcomers.iter().try_for_each(|it| it.require_alone_in(&found(&it.columns), &leaves))?;
         let rows = filter_record_batch(rows, &and_not(&applies, deletes)?)?;
-        Ok(Decision { leaves, rows, count: *count })
+        Ok(Decision { leaves, passes_over: not(&applies)?, rows, count: *count })
     };
     let terms = Terms { bars_earlier_rows: deletes.true_count() > 0, ..terms };
-    let wanted = version.iter().chain(old_rows.iter().flat_map(|it| &it.columns)).copied().collect();
     KeyedWrite::new(writes, table, (rows, wanted), tombstones, terms, Box::new(decide))
 }
