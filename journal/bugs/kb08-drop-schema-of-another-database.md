@@ -8,6 +8,6 @@
 
 **Cause.** `name_of` in crates/plan/src/statements/schemas.rs does not check what comes before the last part.
 
-**Fix.** Open.
+**Fix.** With [the clauses that were passed over](clauses-that-were-passed-over.md).
 
 **Test.** `KB08` in tests/defects/test_connectors.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `csv_line` in crates/server/src/cells.rs does not quote it.
 
-**Fix.** Open.
+**Fix.** With [the clauses that were passed over](clauses-that-were-passed-over.md).
 
 **Test.** `KB09` in tests/defects/test_connectors.py.

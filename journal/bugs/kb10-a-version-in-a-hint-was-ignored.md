@@ -8,6 +8,6 @@
 
 **Cause.** `AT` travels as a table's hint (crates/sql/src/versions.rs), and any other hint is ignored.
 
-**Fix.** Open.
+**Fix.** With [the clauses that were passed over](clauses-that-were-passed-over.md).
 
 **Test.** `KB10` in tests/defects/test_connectors.py.

@@ -8,6 +8,6 @@
 
 **Cause.** The name is stored with its `public.`. `require_no_namesake` in crates/write/src/load/request.rs refuses it only if `sales` exists or is closed.
 
-**Fix.** Open.
+**Fix.** With [the one reading of a table's name](a-name-meant-two-tables.md).
 
 **Test.** `KB12` in tests/defects/test_connectors.py.

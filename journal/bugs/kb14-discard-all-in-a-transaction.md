@@ -8,6 +8,6 @@
 
 **Cause.** `Command::Discard` in crates/server/src/postgres/session.rs runs anywhere.
 
-**Fix.** Open.
+**Fix.** With [the clauses that were passed over](clauses-that-were-passed-over.md).
 
 **Test.** `KB14` in tests/defects/test_connectors.py.

@@ -8,6 +8,6 @@
 
 **Cause.** Not traced. The grant is accepted in crates/write/src/access/statements.rs, and the creation then asks for the loader's role.
 
-**Fix.** Open.
+**Fix.** With [the grants that did nothing](grants-that-did-nothing.md).
 
 **Test.** `KB15` in tests/defects/test_connectors.py.

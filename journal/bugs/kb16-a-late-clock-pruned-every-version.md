@@ -8,6 +8,6 @@
 
 **Cause.** `prune` in crates/ballpark/src/client/backup/versions.rs believes a list's `made`, even where that is before the `made` of the version that it follows.
 
-**Fix.** Open.
+**Fix.** With [the clock that pruned a backup](one-clock-pruned-a-backup.md).
 
 **Test.** `KB16` in tests/defects/test_connectors.py.

@@ -8,6 +8,6 @@
 
 **Cause.** crates/write/src/access/right.rs records an owner only for a loader, and only owners and admins see a dropped table.
 
-**Fix.** Open.
+**Fix.** With [the reader's `UNDROP`](a-reader-could-not-undrop.md).
 
 **Test.** `KB20` in tests/defects/test_connectors.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `readers_of` in crates/catalog/src/access.rs gives a private table no reader, whoever writes it. The checks for new readers go by that.
 
-**Fix.** Open.
+**Fix.** With [the check of copies](../no-new-readers.md).
 
 **Test.** `KB21` in tests/defects/test_connectors.py.

@@ -52,7 +52,6 @@ def is_answered(cluster: Cluster, sql: str, token: str) -> bool:
         return False
 
 
-@open_bug("KB01: with no schema, a column's default in the old row makes it another row, whose deletion is passed over")
 def test_KB01_a_row_that_one_transaction_creates_and_deletes_is_gone(cluster: Cluster) -> None:
     def is_deleted_or_refused(table: str, deleting_transaction: int) -> bool:
         # The source has `status TEXT NOT NULL DEFAULT 'new'`, and logs only the key of an old row.
@@ -74,7 +73,6 @@ def test_KB01_a_row_that_one_transaction_creates_and_deletes_is_gone(cluster: Cl
     assert is_deleted_or_refused("together", 2)
 
 
-@open_bug("KB02: an undo leaves the files that a later `sync` has put in the place of the load's")
 def test_KB02_sync_brings_back_an_undone_load_whose_files_it_has_followed(cluster: Cluster, tmp_path: Path) -> None:
     def after_an_undo(table: str, compacts: bool) -> list[int]:
         def sync() -> str:
@@ -146,7 +144,6 @@ def provider() -> Iterator[Provider]:
     provider.server.shutdown()
 
 
-@open_bug("KB03: a renewal with no ID token, or with a new address, takes no group away")
 @pytest.mark.parametrize("renewal", ["no_id_token", "new_address"])
 def test_KB03_a_session_ends_with_its_group_whatever_the_renewal_is_like(
     up: Callable[[str], Cluster], provider: Provider, renewal: str
@@ -199,7 +196,6 @@ def test_KB05_a_table_that_is_loaded_from_an_export_has_no_hidden_default(cluste
     assert omitted_fee("by_python") == [[None]]
 
 
-@open_bug("KB06: the search for the files' rows compares JSON, which is refused, and that passes for not finding them")
 def test_KB06_sync_does_not_double_a_copy_that_has_a_list(cluster: Cluster, tmp_path: Path) -> None:
     def after_a_copy(table: str, tags: list) -> list[int]:
         (folder := tmp_path / table).mkdir()
@@ -213,7 +209,6 @@ def test_KB06_sync_does_not_double_a_copy_that_has_a_list(cluster: Cluster, tmp_
     assert after_a_copy("with_lists", [["a"], ["b"]]) == [1, 2]
 
 
-@open_bug("KB07: the `sync` that is overtaken meets the other's keys, and takes that for the source's fault")
 def test_KB07_two_syncs_of_a_table_with_a_key_both_go_on(cluster: Cluster, tmp_path: Path) -> None:
     def both_go_on(table: str, key: str) -> bool:
         (folder := tmp_path / table).mkdir()
@@ -247,7 +242,6 @@ def runs(connection: psycopg.Connection, sql: str) -> bool:
     return False
 
 
-@open_bug("KB08: DROP SCHEMA ignores the database in its name")
 def test_KB08_a_schema_of_another_database_is_not_dropped_here(cluster: Cluster) -> None:
     with connect(cluster) as db:
         db.execute("CREATE SCHEMA marts")
@@ -257,7 +251,6 @@ def test_KB08_a_schema_of_another_database_is_not_dropped_here(cluster: Cluster)
         assert runs(db, "SELECT id FROM marts.lanes")
 
 
-@open_bug("KB09: COPY .. TO writes a text that is the end marker with no quotes")
 def test_KB09_a_copy_out_and_in_again_keeps_a_text_that_is_the_end_marker(cluster: Cluster) -> None:
     def copied(table: str, text: str) -> list:
         with connect(cluster) as db:
@@ -272,7 +265,6 @@ def test_KB09_a_copy_out_and_in_again_keeps_a_text_that_is_the_end_marker(cluste
     assert copied("end_marker", "\\.") == [["\\."]]
 
 
-@open_bug("KB10: a table's WITH (..) is ignored")
 def test_KB10_no_other_version_is_read_in_the_place_of_one_that_is_named(cluster: Cluster) -> None:
     cluster.sql("CREATE TABLE versioned AS SELECT 1 AS id")
     version = cluster.last("SELECT id FROM versioned")["snapshot"]
@@ -282,7 +274,6 @@ def test_KB10_no_other_version_is_read_in_the_place_of_one_that_is_named(cluster
         assert ids(cluster, f"versioned WITH (VERSION = {version})") == [1]
 
 
-@open_bug("KB11: a commit does not look whether its new table's schema is still there")
 def test_KB11_a_table_that_is_committed_can_be_read(cluster: Cluster) -> None:
     def is_read_or_refused(schema: str, meanwhile: str) -> bool:
         with connect(cluster) as db, connect(cluster) as other:
@@ -296,7 +287,6 @@ def test_KB11_a_table_that_is_committed_can_be_read(cluster: Cluster) -> None:
     assert is_read_or_refused("dropped", "DROP SCHEMA dropped")
 
 
-@open_bug("KB12: a first load into public.t makes a table that SQL's public.t does not find")
 def test_KB12_a_load_is_found_under_the_name_that_it_was_given(cluster: Cluster) -> None:
     def is_found_or_refused(table: str) -> bool:
         done = cluster.run("load", table, "-", input="id\n1\n", check=False)
@@ -307,7 +297,6 @@ def test_KB12_a_load_is_found_under_the_name_that_it_was_given(cluster: Cluster)
     assert is_found_or_refused("public.sales")
 
 
-@open_bug("KB13: Python's frames and parameters lose that a time is an instant")
 @pytest.mark.parametrize("way", ["frame", "parameter"])
 def test_KB13_an_instant_that_passes_through_python_keeps_its_day(cluster: Cluster, way: str) -> None:
     client, original, copy = ballpark.Client(cluster.urls, cluster.token), f"before_{way}", f"after_{way}"
@@ -323,7 +312,6 @@ def test_KB13_an_instant_that_passes_through_python_keeps_its_day(cluster: Clust
         assert db.execute(f"SELECT z::DATE FROM {copy}").fetchall() == [(datetime.date(2026, 3, 2),)]
 
 
-@open_bug("KB14: DISCARD ALL runs in a transaction, and ROLLBACK does not bring the temporary tables back")
 def test_KB14_a_rollback_leaves_a_temporary_table_over_its_shared_namesake(cluster: Cluster) -> None:
     def shared_rows(table: str, taken_back: str) -> list[int]:
         with connect(cluster) as db:
@@ -337,7 +325,6 @@ def test_KB14_a_rollback_leaves_a_temporary_table_over_its_shared_namesake(clust
     assert shared_rows("after_a_discard", "DISCARD ALL") == [1]
 
 
-@open_bug("KB15: a grant of CREATE on public succeeds, and gives nothing")
 def test_KB15_create_on_public_is_given_or_refused(cluster: Cluster) -> None:
     with connect(cluster) as admin, connect(cluster, cluster.tokens["reader"]) as reader:
 
@@ -350,7 +337,6 @@ def test_KB15_create_on_public_is_given_or_refused(cluster: Cluster) -> None:
         assert is_given_or_refused("public")
 
 
-@open_bug("KB16: a backup takes the time that the last one wrote down for its age")
 def test_KB16_one_backup_by_a_late_clock_costs_no_version(cluster: Cluster, tmp_path: Path) -> None:
     places = [Path("/usr/lib"), Path(__file__).parents[2] / ".tools/debian/usr/lib"]
     library = next(it for place in places for it in place.glob("*/faketime/libfaketimeMT.so.1"))
@@ -386,7 +372,6 @@ def test_KB17_a_column_with_its_schema_is_of_the_stored_table(cluster: Cluster, 
     assert left_by("orders") in ([1], [1, 2])
 
 
-@open_bug("KB18: the change that meets the loss of the temporary tables makes its connection forget that it had any")
 def test_KB18_a_repeated_change_does_not_reach_the_namesake_of_a_lost_temporary_table(
     up: Callable[[str], Cluster],
 ) -> None:
@@ -413,7 +398,6 @@ def test_KB18_a_repeated_change_does_not_reach_the_namesake_of_a_lost_temporary_
     assert all(shared_rows(f"after_change_{trial}", "DELETE") == [1] for trial in range(12))
 
 
-@open_bug("KB19: a replacement forgets the table's files, and `sync` looks only for three rows of the first")
 def test_KB19_sync_does_not_double_a_table_that_was_cleaned_up(cluster: Cluster, tmp_path: Path) -> None:
     (tmp_path / "a.csv").write_text("id\n1\n2\n3\n")
     (tmp_path / "b.csv").write_text("id\n4\n5\n")
@@ -428,7 +412,6 @@ def test_KB19_sync_does_not_double_a_table_that_was_cleaned_up(cluster: Cluster,
     assert has_no_row_twice("without_the_first_row", 1)
 
 
-@open_bug("KB20: a reader with CREATE on a schema is not the owner of the tables that they have made there")
 def test_KB20_whoever_dropped_their_own_table_can_bring_it_back(cluster: Cluster) -> None:
     cluster.sql("CREATE SCHEMA drafts")
     cluster.sql("GRANT CREATE ON SCHEMA drafts TO reader, loader")
@@ -443,7 +426,6 @@ def test_KB20_whoever_dropped_their_own_table_can_bring_it_back(cluster: Cluster
     assert comes_back("reader")
 
 
-@open_bug("KB21: anybody's private table is exempt from the check for new readers, and not only one's own")
 @pytest.mark.parametrize(
     "copy", ["INSERT INTO {} SELECT id FROM secret", "CREATE OR REPLACE TABLE {} AS SELECT id FROM secret"]
 )
@@ -495,9 +477,6 @@ def test_KB22_sync_applies_a_feeds_files_in_the_order_of_their_names(cluster: Cl
     assert not stale_keys("by_name")
 
 
-@open_bug(
-    "KB23: an undo works the record of files out from revisions, and a restored table has none for its earlier files"
-)
 @pytest.mark.parametrize(
     "way_back",
     ["RESTORE TABLE {table} TO VERSION AS OF {version}", "DROP TABLE {table}; UNDROP TABLE {table}"],

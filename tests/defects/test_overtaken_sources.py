@@ -38,7 +38,6 @@ def test_KA02_a_retention_in_hours_keeps_every_row_within_it(cluster):
     assert rows_kept(47) >= 48
 
 
-@pytest.mark.xfail(reason="KA03: a RESTORE across a replacement forgets the load ids of the replacing table")
 def test_KA03_load_ids_stay_used_after_a_restore_across_a_replacement(cluster, tmp_path):
     (file := tmp_path / "two.csv").write_text("x\n2\n")
 
@@ -55,7 +54,6 @@ def test_KA03_load_ids_stay_used_after_a_restore_across_a_replacement(cluster, t
     assert rows_after("replaced", "CREATE OR REPLACE TABLE replaced AS SELECT 7::BIGINT AS x") == [[1]]
 
 
-@pytest.mark.xfail(reason="KA04: DROP TABLE ignores its statement_id")
 def test_KA04_a_drop_that_is_sent_again_spares_a_new_table(cluster):
     def rows_after(table, change):
         cluster.sql(f"CREATE TABLE {table} AS SELECT 1 AS x")
@@ -69,7 +67,6 @@ def test_KA04_a_drop_that_is_sent_again_spares_a_new_table(cluster):
     assert rows_after("dropped", "DROP TABLE dropped") == [[2]]
 
 
-@pytest.mark.xfail(reason="KA05: a statement is planned, and its SELECT is run, before its id is looked up")
 @pytest.mark.parametrize(
     ("change", "meanwhile"),
     [
@@ -93,7 +90,6 @@ def test_KA05_a_statement_that_took_effect_is_acknowledged_again(cluster, change
     assert cluster.sql(change.format(t=table), statement_id="once") == first
 
 
-@pytest.mark.xfail(reason="KA06: files that are named one by one are upserted in the order given")
 def test_KA06_an_upserts_files_count_in_the_order_of_their_names(cluster, tmp_path):
     (first := tmp_path / "a.csv").write_text("id,n\n1,1\n")
     (last := tmp_path / "b.csv").write_text("id,n\n1,2\n")

@@ -82,7 +82,6 @@ def test_KA11_estimates_over_tied_first_rows_hold_the_exact_answer(up, firsts):
         assert_estimates_hold(cluster, f"SELECT AVG(f), STDDEV(f) FROM ({firsts.format(order)})")
 
 
-@pytest.mark.xfail(reason="KA12: the condition of a WHEN is copied for each column, and a view in it is drawn anew")
 def test_KA12_a_merge_applies_one_clause_to_a_whole_row(cluster):
     def damaged_rows(table, sampling):
         cluster.sql(f"CREATE TABLE {table} AS SELECT id, 0 AS a, 0 AS b FROM events WHERE id < 1000")
@@ -99,7 +98,6 @@ def test_KA12_a_merge_applies_one_clause_to_a_whole_row(cluster):
     assert damaged_rows("drawn", "random() < 0.5") == [[0]]
 
 
-@pytest.mark.xfail(reason="KA13: a random value is copied, and each copy is drawn anew")
 @pytest.mark.parametrize(
     "impossible",
     [

@@ -60,7 +60,7 @@ def count(cluster, table):
     return cluster.sql(f"SELECT COUNT(*) FROM {table}")[0][0]
 
 
-@with_and_without("at_once", "KC01: a restore confirms a counted day that the table no longer had rows for")
+@pytest.mark.parametrize("at_once", [False, True])
 def test_KC01_a_restore_deletes_no_rows_that_the_retention_held(up, tmp_path, at_once):
     cluster, place = up("--workers 1 --partitions 1"), tmp_path / "backup"
     load_days(cluster, "t", range(1000, 1060))
@@ -101,7 +101,7 @@ def test_KC02_rows_that_were_in_both_zones_outlive_either(up, grows):
     cluster.check("SELECT SUM(id) FROM t")
 
 
-@with_and_without("merges", "KC02: compaction replaces rows that are in two zones with rows in one")
+@pytest.mark.parametrize("merges", [False, True])
 def test_KC02_so_do_small_loads(up, merges):
     """Only the rows of the load that was made during the outage may be lost."""
     cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
@@ -120,7 +120,7 @@ def test_KC02_so_do_small_loads(up, merges):
     assert sum(segment["rows"] for segment in json.loads(cluster.run("lost", "--json").stdout)) <= 100
 
 
-@with_and_without("is_read_only", "KC03: a zone whose disks refuse writes is passed over as if it were down")
+@pytest.mark.parametrize("is_read_only", [False, True])
 def test_KC03_a_load_is_in_both_zones_while_both_answer(faulty, is_read_only):  # noqa: F811
     cluster = faulty("--workers 4 --zones 2 --partitions 1")
     cluster.sql("CREATE TABLE t (id BIGINT)")
@@ -162,14 +162,12 @@ def read_an_earlier_version_as_disks_fill(folder):
     read_an_earlier_version(folder, fills=True)
 
 
-@with_and_without("fills", "KC04: a disk at its reserve loses the files of an earlier version that a query is reading")
+@pytest.mark.parametrize("fills", [False, True])
 def test_KC04_a_running_query_keeps_its_earlier_version(tmp_path, fills):
     alone(read_an_earlier_version_as_disks_fill if fills else read_an_earlier_version, tmp_path)
 
 
-@with_and_without(
-    "rebalances", "KC05: an earlier version's last copy is not repaired while anything is being rebalanced"
-)
+@pytest.mark.parametrize("rebalances", [False, True])
 def test_KC05_a_dropped_tables_last_copy_comes_before_rebalancing(up, rebalances):
     """The low rate stands for a large cluster, in which filling a new worker takes long."""
     cluster = up(
@@ -190,7 +188,7 @@ def test_KC05_a_dropped_tables_last_copy_comes_before_rebalancing(up, rebalances
     eventually(lambda: all(sum(name in files_of(cluster, it) for it in workers) >= 2 for name in files), seconds=20)
 
 
-@with_and_without("is_dropped", "KC06: a backup checks only the files of its newest version")
+@pytest.mark.parametrize("is_dropped", [False, True])
 def test_KC06_a_backup_does_not_pass_over_a_damaged_version(up, tmp_path, is_dropped):
     """The cluster still has a sound copy of the file, for a day."""
     cluster, place = up("--workers 1 --partitions 1"), tmp_path / "backup"
@@ -245,7 +243,7 @@ def test_KC07_a_zone_that_returns_keeps_its_copies(faulty, is_swept_soon):  # no
     assert not swept
 
 
-@with_and_without("is_url", "KC08: a URL of an unknown kind is taken for a folder")
+@pytest.mark.parametrize("is_url", [False, True])
 def test_KC08_a_backup_to_a_url_is_not_written_to_the_local_disk(up, tmp_path, is_url):
     cluster = up("--workers 1 --partitions 1")
     cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
