@@ -37,7 +37,8 @@ class Cluster:
     """`flags` go to `ballpark cluster up`, and `variables` to every node."""
 
     def __init__(self, folder, flags, **variables):
-        self.folder, self.variables = Path(folder), variables
+        self.folder = Path(folder)
+        self.variables = {"BALLPARK_TEST_HOLD": str(self.folder / "hold"), **variables}
         self.folder.mkdir(parents=True, exist_ok=True)
         self.dir = self.folder / "cluster"
         self.duckdb = duckdb.connect(config={"threads": 2, "memory_limit": "4GB"})
@@ -93,6 +94,13 @@ class Cluster:
 
     def resume(self, name):
         os.kill(self.nodes[name]["pid"], signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def holding_queries(self, beyond=0):
+        """Meanwhile a query with estimates reads no further once it has read more than that share."""
+        (self.folder / "hold").write_text(str(beyond))
+        yield
+        (self.folder / "hold").unlink()
 
     def start(self, name):
         self.manage("start", name)

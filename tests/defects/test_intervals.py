@@ -735,8 +735,9 @@ def test_a_new_focus_is_shown_while_a_round_is_held_up(up, rows):
         return {"column": "lane", "values": list(map(str, lanes))} if lanes else None
 
     updates = cluster.updates(sql, max_rows=5, max_step=1 / 512, focus=on(58, 84), without=["cached_lookups", "gathered_lookups", "focus"])
-    next(update for update in updates if update["inputs"]["e"] > 0.01)
-    cluster.pause("worker-1")
+    with cluster.holding_queries(beyond=0.01):
+        next(update for update in updates if update["inputs"]["e"] > 0.01)
+        cluster.pause("worker-1")
     before = next(update for update in updates if update["state"] == "waiting")
     for lanes in [(), (70, 0), (58, 84)]:
         cluster.http("PUT", f"/v1/query/{before['query_id']}/focus", json.dumps(on(*lanes)).encode())

@@ -119,11 +119,12 @@ def test_J03_a_query_that_turned_to_a_projection_is_right_after_its_client_is_cu
     connection.request("POST", "/v1/query", body, {"Authorization": f"Bearer {cluster.token}"})
     client = connection.sock
     updates = map(json.loads, connection.getresponse())
-    with cut_off(cluster, client):
-        cluster.resume("worker-1")
-        until_built(cluster)
-    next(update for update in updates if update["rows"])
-    cluster.pause("worker-1")
+    with cluster.holding_queries():
+        with cut_off(cluster, client):
+            cluster.resume("worker-1")
+            until_built(cluster)
+        next(update for update in updates if update["rows"])
+        cluster.pause("worker-1")
     with cut_off(cluster, client):
         cluster.resume("worker-1")
     *_, last = updates

@@ -9,6 +9,7 @@ mod admission;
 mod analysis;
 mod cancel;
 mod costs;
+mod hold;
 mod interrupts;
 mod local;
 mod merge;

@@ -132,6 +132,7 @@ impl<'a> Online<'a> {
             let rank = self.rank();
             match self.rounds.next(self.capacity()) {
                 Step::Read(path) => {
+                    super::hold::until_released(self.fractions()[self.plan.worker_plan.rows.driver()]).await;
                     let effort = self.read_stage(path).await?;
                     self.count_round(effort).await?;
                 }
