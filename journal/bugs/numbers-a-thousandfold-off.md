@@ -12,9 +12,8 @@
 
 **Cost.** One more look at each value of a column of fractions whose sample had only whole numbers. It was not timed.
 
-**What is left.** Earlier releases recorded no tick. Each batch is judged with the sample alone, so a `950` and a `1.200` in two later batches are missed if the sample has neither.
+**What is left.** Earlier releases recorded no tick.
 
-OH04: a database's text dump writes `\n` and `\\` in bare fields, and they are stored as written. `--backslash-escapes yes` cannot come to read them, since the files that it is for have a bare `C:\temp` that means itself.
-It needs a dialect of its own, which was not built. Its expected failure is in test_open_files.py.
+OH04, and a `950` and a `1.200` in two later batches, were [refused later](what-a-file-leaves-in-doubt.md).
 
 OH06: some files give better values than under `a220714`, so a repeat of their load is refused as another. The changelog lacked that, and has it.

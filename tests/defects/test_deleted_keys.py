@@ -2,11 +2,13 @@
 
 import random
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import ballpark
 import pytest
-from harness import Cluster
+from harness import Cluster, Refused
+from test_kept_and_restored import kill_after
 
 BY_VERSION = {"primary_key": "id", "version_column": "version", "operation_column": "op"}
 Change = tuple[int, int, str]
@@ -44,6 +46,28 @@ def test_a_load_that_is_refused_makes_no_table_and_no_deleted_keys(cluster: Clus
         with pytest.raises(ballpark.Error, match="private_quota"):
             feed(cluster, "private.large", *[(key, 1, operation) for key in keys], token=token)
         assert not [name for name, *_ in cluster.sql("SHOW TABLES", token=token) if "large" in name]
+
+
+def test_loads_that_race_to_make_a_table_and_its_deleted_keys_all_count(cluster: Cluster) -> None:
+    with ThreadPoolExecutor(6) as pool:
+        for table in (f"raced_{n}" for n in range(5)):
+            for load in [pool.submit(feed, cluster, table, (key, 1, "c"), (-key, 1, "d")) for key in range(1, 7)]:
+                load.result()
+            assert rows(cluster, table) == {key: 1 for key in range(1, 7)}
+            assert rows(cluster, f"{table} (deleted keys)") == {-key: 1 for key in range(1, 7)}
+
+
+def test_deleted_keys_that_wait_for_their_table_are_as_closed_as_it(cluster: Cluster, tmp_path: Path) -> None:
+    feed(cluster, "secret", (1, 5, "d"), (2, 5, "c"))
+    cluster.sql("REVOKE SELECT ON secret FROM PUBLIC")
+    cluster.run("backup", tmp_path / "backup")
+    restore = ["restore", tmp_path / "backup", "secret", "--as", "waiting"]
+    kill_after(b"deleted.*keys.*/load", cluster, *restore)
+    (staged,) = names(cluster, "waiting")
+    with pytest.raises(Refused, match="forbidden"):
+        cluster.sql(f'SELECT * FROM "{staged}"', token=cluster.issue("curious"))
+    cluster.run(*restore)
+    assert (rows(cluster, "waiting"), rows(cluster, "waiting (deleted keys)")) == ({2: 5}, {1: 5})
 
 
 def test_nothing_else_takes_the_name_of_deleted_keys(cluster: Cluster) -> None:

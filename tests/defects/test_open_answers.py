@@ -2,7 +2,7 @@
 
 import pytest
 import sqlalchemy
-from sources import accepts, answer, value
+from sources import answer, value
 from test_remnants import StillOpen
 from test_result_types import address
 
@@ -24,13 +24,6 @@ def expect(is_right):
 def test_W18_times_that_were_stored_as_texts_compare_as_times(cluster):
     cluster.load("shops", "SELECT '12:30:00' AS opens")
     expect(value(cluster, "SELECT COUNT(*) FROM shops WHERE opens <= '12:30'") == 1)
-
-
-def test_FA17_a_table_with_no_record_of_its_currency_takes_no_second(cluster):
-    """A copy has no findings, just as an earlier release's table has none."""
-    cluster.run("load", "first", "-", input="id,price\n1,$1.50\n")
-    cluster.sql("CREATE TABLE prices AS SELECT * FROM first")
-    expect(not accepts(cluster, "load", "prices", "-", input="id,price\n2,€2.50\n"))
 
 
 def test_W23_sqlalchemy_divides_integers_without_a_fraction(cluster):

@@ -8,7 +8,6 @@ UNMARKED = {
     "W14": ("carrier,x\nAlder,100\nBirch,150\n,250\nCedar,50\n", 150),
     "W15": ("app,x\nyard,1.10\ngate,1.20\n", "1.20"),
     "W16": ("city,x\nKiel,1.234\nBonn,2.500\n", 2500),
-    "FD04": ('i,x\n0,"C:\\\\dir, old"\n', "C:\\dir, old"),
 }
 
 
@@ -54,11 +53,4 @@ def test_W08_a_bare_numeric_of_an_earlier_release_rounds_nothing(cluster):
     """That release stored such a column just as this one."""
     cluster.sql("CREATE TABLE rates (x DECIMAL(18, 3))")
     if answer(cluster, "INSERT INTO rates VALUES (0.12345)") and float(value(cluster, "SELECT x FROM rates")) == 0.123:
-        raise StillOpen
-
-
-@pytest.mark.xfail(strict=True, raises=StillOpen)
-def test_OH04_the_escapes_of_a_databases_text_dump_are_read(cluster):
-    is_loaded = accepts(cluster, "load", "dumped", "-", "--backslash-escapes=yes", input="id\tnote\n1\ttwo\\nlines\n")
-    if is_loaded and value(cluster, "SELECT note FROM dumped") != "two\nlines":
         raise StillOpen

@@ -177,11 +177,15 @@ impl Findings {
         self.0.contains(&doubt(column.into())) && !self.0.contains(&Finding::Settled(column.into()))
     }
 
+    /// Each column whose amounts had a currency or another unit, with that.
+    pub fn units(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0
+            .iter()
+            .filter_map(|it| if let Finding::Unit(name, unit) = it { Some((&**name, &**unit)) } else { None })
+    }
+
     pub(crate) fn unit_of(&self, column: &str) -> Option<&str> {
-        self.0.iter().find_map(|it| match it {
-            Finding::Unit(name, unit) if name == column => Some(unit.as_str()),
-            _ => None,
-        })
+        self.units().find(|(name, _)| *name == column).map(|(_, unit)| unit)
     }
 }
 

@@ -309,7 +309,7 @@ impl Options {
         })
     }
 
-    pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
+    pub fn type_of(&self, target: &str) -> Option<&DataType> {
         self.named_type(target).map(|named| match named {
             _ if [JSON, TIME, UUID].contains(named) => &DataType::Utf8View,
             _ if *named == INSTANT => &DataType::Timestamp(TimeUnit::Microsecond, None),

@@ -117,6 +117,11 @@ impl Thousands {
         self.has_hundreds |= later.has_hundreds;
     }
 
+    /// Whether it has a kind of `1.200` that the `sample` lacks, against which a whole number in any other batch may speak.
+    pub fn have_news_for(self, sample: Self) -> bool {
+        self.has_last_zero && !sample.has_last_zero || self.has_one_digit && !sample.has_one_digit
+    }
+
     pub fn are_likely(self) -> bool {
         self.has_last_zero && self.has_short_whole
             || self.has_one_digit && self.has_hundreds && !self.has_three_digits

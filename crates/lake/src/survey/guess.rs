@@ -101,10 +101,11 @@ impl Column {
 
     /// For fields of CSV, and strings of JSON.
     pub(crate) fn check_thousands<'a>(&self, texts: impl Iterator<Item = &'a str>) -> Result<()> {
-        let Some(mut thousands) = self.guess.thousands else { return Ok(()) };
+        let Some(sample) = self.guess.thousands else { return Ok(()) };
+        let mut thousands = sample;
         for text in texts.map(str::trim_ascii).filter(|text| !self.nulls.iter().any(|it| it == text)) {
             thousands.add(text);
-            if thousands.are_likely() {
+            if thousands.are_likely() || thousands.have_news_for(sample) {
                 return Err(self.doubt(text));
             }
         }

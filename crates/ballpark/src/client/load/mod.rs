@@ -369,6 +369,9 @@ impl Job<'_> {
                 "the files have no rows to show the types of their columns",
             ));
         }
+        if !replaces_all && recorded_files(&had).is_empty() {
+            self.require_known_currencies(&survey.findings, &columns).await?;
+        }
         let displaces = replaces_all || self.files.iter().any(|file| had.files.contains_key(file.name()));
         survey.findings =
             survey.findings.beside(&earlier, displaces).with_places_in(&survey.reading.schema());
@@ -391,6 +394,23 @@ impl Job<'_> {
         }
         survey.notes.iter().for_each(|note| (self.say)(note));
         Ok(survey)
+    }
+
+    /// For a table that has no record of files, such as a copy. Its amounts may be in another currency than those `found`.
+    async fn require_known_currencies(&self, found: &Findings, table: &Schema) -> Result<()> {
+        for (name, unit) in found.units().filter(|(_, unit)| *unit != "%") {
+            let Some(column) = find_column(table, name).map(|at| table.field(at)) else { continue };
+            let has_amounts = format!("{} IS NOT NULL", quoted(column.name()));
+            if self.target.reading.type_of(name).is_none() && self.has_row_where(&has_amounts).await? {
+                let why = format!(
+                    "its amounts are in {unit}, and the table has no record of the currency of its own"
+                );
+                let advice =
+                    format!("if that is the same, give --type '{name}={}' once", column_type_name(column));
+                return Err(Error::user(Code::BadValue, format!("column {name:?}: {why}; {advice}")));
+            }
+        }
+        Ok(())
     }
 
     /// A trimmed `'Oslo'` would make a second group beside a `' Oslo'` that an earlier load has stored.

@@ -31,6 +31,7 @@ pub fn parse(records: &Records, bound: &[Option<usize>], assembly: &Assembly) ->
         let parsed =
             values::parse_some_plain(records.column(field), column, |row| records.is_typed(row, field));
         let parsed = parsed.map_err(|misfit| misfit.in_rows_from(records.first_row, column))?;
+        records.require_no_escapes(field, assembly.reading.options.text.backslash_escapes)?;
         column.check_values(records.column(field).flatten())?;
         let cells = records.column(field).enumerate();
         let texts = cells.filter_map(|(row, value)| value.filter(|_| !records.is_typed(row, field)));

@@ -1,6 +1,7 @@
 //! The rows of a CSV file or of a sheet, a batch at a time, without those that are no data.
 
 mod cutting;
+mod escapes;
 mod screening;
 mod summing;
 mod unlabelled;
@@ -34,6 +35,9 @@ pub struct Records {
     pub had_empty_rows: bool,
     /// Those whose quotes show that they were written as texts.
     pub string_fields: Vec<usize>,
+    dialect: Dialect,
+    /// Never for a sheet, whose cells have no escapes.
+    has_backslashes: bool,
     text: String,
     /// Where each field starts, and where the last one ends.
     bounds: Vec<usize>,
@@ -326,6 +330,8 @@ impl RecordReader {
             first_row: self.next_row,
             had_empty_rows,
             string_fields: self.string_fields.clone(),
+            dialect: self.dialect,
+            has_backslashes: !self.is_sheet() && text.contains('\\'),
             text: text.into(),
             bounds: bounds.into(),
             kinds: self.batch.kinds.iter().take(rows * fields).copied().collect(),
