@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use ballpark_catalog::{Privilege, Snapshot, Stored, Table, staging_name};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::visit::{visit_expressions, visit_expressions_mut};
-use ballpark_sql::{normalize, parse, quoted};
+use ballpark_sql::{normalize, once, parse, quoted};
 use ballpark_storage::{find_column, primary_key};
 use datafusion::sql::sqlparser::ast::{
     Delete, Expr, FromTable, Ident, Merge, MergeAction, MergeClause, MergeClauseKind, MergeInsertExpr,
@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::rows::{assigned, cast_for, column_of, default_in, omitted, require_distinct, writable};
-use super::{exactly, require_no_new_readers, require_same, unsupported};
+use super::{exactly, require_no_new_readers, require_same, typed, unsupported};
 use crate::{MergeKind, MergePlan, Write};
 
 const SEGMENT: &str = MergePlan::PLACE_COLUMNS[0];
@@ -37,6 +37,8 @@ struct Target<'a> {
 /// What is done to the joined rows for which a condition holds.
 struct Clause {
     condition: String,
+    /// The part of that which a WHEN has after its AND.
+    predicate: Option<String>,
     privilege: Privilege,
     /// The columns that it names, each with its value.
     values: Vec<(usize, String)>,
@@ -57,7 +59,12 @@ pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Option<Write>> {
         FORM,
     )?;
     let target = Target::alone_in(from, snapshot)?;
-    let clause = Clause { condition: spelled(condition), privilege: Privilege::Delete, values: Vec::new() };
+    let clause = Clause {
+        condition: spelled(condition),
+        predicate: None,
+        privilege: Privilege::Delete,
+        values: Vec::new(),
+    };
     target.plan(MergeKind::Delete, &target.beside(others), &[clause]).map(Some)
 }
 
@@ -75,7 +82,8 @@ pub fn update(update: &Update, snapshot: &Snapshot) -> Result<Option<Write>> {
     if others.is_empty() && !moves_rows && !has_subquery(update) {
         return Ok(None);
     }
-    let clause = Clause { condition: spelled(selection), privilege: Privilege::Update, values };
+    let clause =
+        Clause { condition: spelled(selection), predicate: None, privilege: Privilege::Update, values };
     target.plan(MergeKind::Update, &target.beside(others), &[clause]).map(Some)
 }
 
@@ -100,11 +108,24 @@ pub fn merge(merge: &Merge, snapshot: &Snapshot) -> Result<Write> {
     };
     let in_target = if inserts { format!("{} IS NOT NULL", target.column(ROW)) } else { "TRUE".into() };
     let join = [["INNER", "RIGHT"], ["LEFT", "FULL"]][usize::from(inserts)][usize::from(visits_all)];
-    let clauses: Vec<_> = clauses
+    let planned: Vec<_> = clauses
         .iter()
         .map(|clause| target.clause(clause, &source_alias, [&in_target, &in_source]))
         .try_collect()?;
-    target.plan(MergeKind::Merge, &format!("{source} {join} JOIN {} ON {on}", target.beside(&[])), &clauses)
+    let own = target.beside(&[]);
+    let joined = format!("{source} {join} JOIN {own} ON {on}");
+    target.require_steady(&joined, &planned)?;
+    let write = target.plan(MergeKind::Merge, &joined, &planned)?;
+    for (clause, planned) in clauses.iter().zip(&planned) {
+        match clause.clause_kind {
+            MergeClauseKind::Matched => {}
+            MergeClauseKind::NotMatchedBySource => target.require_only(&own, "the table", planned)?,
+            MergeClauseKind::NotMatched | MergeClauseKind::NotMatchedByTarget => {
+                target.require_only(&source, "the source", planned)?
+            }
+        }
+    }
+    Ok(write)
 }
 
 const MERGE_FORM: &str = "MERGE INTO table USING source ON condition, and then WHEN [NOT] MATCHED [BY SOURCE] [AND condition] \
@@ -165,18 +186,19 @@ impl<'a> Target<'a> {
         let spell =
             |value: &Expr| only.map_or(value.to_string(), |side| qualified(value, &self.table.schema, side));
         let (privilege, values) = match &clause.action {
-            MergeAction::Delete { .. } => (Privilege::Delete, Vec::new()),
+            MergeAction::Delete { delete_token: _ } => (Privilege::Delete, Vec::new()),
             MergeAction::Update(MergeUpdateExpr {
                 assignments,
                 update_predicate: None,
                 delete_predicate: None,
-                ..
+                update_token: _,
             }) => (Privilege::Update, assigned(self.table, assignments, spell)?),
             MergeAction::Insert(MergeInsertExpr {
                 columns,
                 kind: MergeInsertKind::Values(values),
                 insert_predicate: None,
-                ..
+                insert_token: _,
+                kind_token: _,
             }) if let [values] = &values.rows[..] => {
                 let mut given: Vec<_> =
                     columns.iter().map(|name| column_of(self.table, name)).try_collect()?;
@@ -199,15 +221,42 @@ impl<'a> Target<'a> {
             }
             _ => return Err(unsupported(MERGE_FORM)),
         };
-        if clause.predicate.as_ref().is_some_and(is_volatile) {
-            let message = "the condition of a WHEN calls a function that gives a new value each time; call it in the source";
-            return Err(Error::user(Code::Unsupported, message));
+        let predicate = clause.predicate.as_ref().map(spell);
+        let condition = predicate.as_ref().map_or(applies.clone(), |more| format!("{applies} AND ({more})"));
+        Ok(Clause { condition, predicate, privilege, values })
+    }
+
+    /// A clause for rows of one side must make sense `from` that side alone. The join has only NULLs for the other.
+    fn require_only(&self, from: &str, side: &str, clause: &Clause) -> Result<()> {
+        let values = clause.values.iter().map(|(at, value)| cast_for(value, self.table.schema.field(*at)));
+        let items = values.enumerate().map(|(at, value)| format!(", {value} AS \"({at})\"")).join("");
+        let sql = format!("SELECT TRUE{items} FROM {from}{}", listed("WHERE", &clause.predicate));
+        match typed(parse::parse(&sql)?, &self.with_located()) {
+            Err(error) if error.code == Code::UnknownColumn => {
+                Err(error.during(format_args!("in a clause for rows with no match, which sees only {side}")))
+            }
+            outcome => outcome.map(drop),
         }
-        let condition = clause
-            .predicate
-            .as_ref()
-            .map_or(applies.clone(), |more| format!("{applies} AND ({})", spell(more)));
-        Ok(Clause { condition, privilege, values })
+    }
+
+    /// The condition of a WHEN is written out for each column, and all its copies must agree. A view in it may be random too.
+    fn require_steady(&self, from: &str, clauses: &[Clause]) -> Result<()> {
+        let any = clauses.iter().filter_map(|it| Some(format!("({})", it.predicate.as_ref()?))).join(" OR ");
+        let draws = |test: &str| -> Result<usize> {
+            let sql = format!("SELECT TRUE FROM {from} WHERE {test}");
+            Ok(once::random_steps(&typed(parse::parse(&sql)?, &self.with_located())?.logical))
+        };
+        if any.is_empty() || draws(&any)? == draws("TRUE")? {
+            return Ok(());
+        }
+        let message = "the condition of a WHEN calls a function that gives a new value each time; call it in the source";
+        Err(Error::user(Code::Unsupported, message))
+    }
+
+    fn with_located(&self) -> Snapshot {
+        let mut snapshot = self.snapshot.without_projections();
+        snapshot.tables.insert(self.located_name(), Arc::new(self.located()));
+        snapshot
     }
 
     /// The first clause whose condition holds of a joined row is the one that applies to it.
@@ -243,8 +292,7 @@ impl<'a> Target<'a> {
         }
         let items = items.iter().enumerate().map(|(at, item)| format!("{item} AS \"({at})\"")).join(", ");
         let any = clauses.iter().map(|clause| format!("({})", clause.condition)).join(" OR ");
-        let mut snapshot = self.snapshot.without_projections();
-        snapshot.tables.insert(self.located_name(), Arc::new(self.located()));
+        let snapshot = self.with_located();
         let sql = format!("SELECT {items} FROM {from} WHERE {any}");
         let changes = exactly(parse::parse(&sql)?, &snapshot)?;
         if clauses.iter().any(stores) {
@@ -316,15 +364,6 @@ fn has_any(tree: &impl Visit, is_one: impl Fn(&Expr) -> bool) -> bool {
 
 pub(super) fn has_subquery(tree: &impl Visit) -> bool {
     has_any(tree, |expr| matches!(expr, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. }))
-}
-
-fn is_volatile(condition: &Expr) -> bool {
-    let name_of = |expr: &Expr| {
-        if let Expr::Function(call) = expr { call.name.0.last()?.as_ident().map(normalize) } else { None }
-    };
-    has_any(condition, |expr| {
-        name_of(expr).is_some_and(|name| ballpark_sql::library::LIBRARY.is_volatile(&name))
-    })
 }
 
 fn spelled(condition: &Option<Expr>) -> String {
