@@ -8,6 +8,6 @@
 
 **Cause.** The keys seem to be checked before the record of files is, which happens at the commit (`same_files` in crates/catalog/src/write.rs). So the error is not among those that `may_pass` in crates/ballpark/src/client/load/sync.rs waits out.
 
-**Fix.** Open.
+**Fix.** If a key or a value is refused, and the table's files have changed since `sync` looked, it counts as overtaken. That costs one more request after such a refusal.
 
 **Test.** `KB07` in tests/defects/test_connectors.py.

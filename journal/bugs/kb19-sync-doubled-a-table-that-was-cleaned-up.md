@@ -8,6 +8,6 @@
 
 **Cause.** A replacement forgets the table's files. `require_unseen_rows` in crates/ballpark/src/client/load/sync.rs then refuses only if the table has all of three rows of the first file.
 
-**Fix.** Open.
+**Fix.** It looks for early rows of the first, the middle and the last file, and one match refuses. A copy that has none of those nine rows is still taken for another table, and a table that has one by chance needs one `load` first.
 
 **Test.** `KB19` in tests/defects/test_connectors.py.

@@ -8,6 +8,6 @@
 
 **Cause.** A restored table has a new id. `attempt_undo` in crates/write/src/correct/undo.rs seeks that id in the oldest snapshot, finds none, and has `files::without` begin from an empty record. No revision has the files that came with the restore.
 
-**Fix.** Open.
+**Fix.** The record begins as the table had it just before its first revision. It costs nothing.
 
 **Test.** `KB23` in tests/defects/test_connectors.py.

@@ -221,9 +221,9 @@ async fn catch_up(
         Err(error) if error.code == Code::NoRows && !is_replacement => {
             client.require_safe(&target.table).await.map(|()| false)
         }
-        // Keys are checked before the list of files is.
+        // Keys, and the rows that a feed replaces, are checked before the list of files is.
         Err(error)
-            if error.code == Code::DuplicateKey
+            if [Code::DuplicateKey, Code::BadValue].contains(&error.code)
                 && client.sources(&target.table, None).await?.provenance.files != had.provenance.files =>
         {
             Err(Error::user(Code::RepeatedFile, "another command has just loaded files into the table"))
