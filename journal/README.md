@@ -49,6 +49,7 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [Where the CPU to usable goes, and focusing by periods](focusing-by-periods.md)
 - [Provisional columns, and stopping for most groups](provisional-columns.md)
 - [A stop waits for the groups that may yet pass](undecided-groups.md)
+- [One rule for stops](one-rule-for-stops.md)
 
 ## Storage
 
@@ -173,6 +174,10 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [Finding the rows of a correction, and committing it among other writers](correcting-by-masks.md)
 - [What a small correction costs](what-a-small-correction-costs.md)
 - [The syncs before an acknowledgment](syncs-before-an-acknowledgment.md)
+- [One way to commit a user's change](one-way-to-commit.md)
+- [Deleted keys belong to their table](deleted-keys-belong-to-their-table.md)
+- [What taking back does with each part of a table](the-parts-of-a-table.md)
+- [A version has the time that most machines showed](the-time-of-a-version.md)
 
 ## Clients and access
 
@@ -183,6 +188,7 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [What a query cost, by step and by node](what-a-query-cost.md)
 - [Shutting a person out](shutting-a-person-out.md)
 - [An embedded cluster, and files in SQL](an-embedded-cluster.md)
+- [No copy, renaming or restore gives rows a reader](no-new-readers.md)
 - [Schemas, and tables of one's own](schemas.md)
 - [The console's time left](time-left.md)
 

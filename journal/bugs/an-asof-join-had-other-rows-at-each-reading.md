@@ -12,4 +12,4 @@
 
 **Fix.** An `ASOF JOIN` counts as a step that breaks ties, like a window or a `LIMIT`. So it is run once, and never copied.
 
-**Cost.** A query that needed two readings of it for its estimates has none, and a CTE over it is stored while it is used. Neither was timed.
+**Cost.** A query that needed two readings of it for its estimates has none, and a CTE over it is stored while it is used. Neither was timed. A view over it that a query names twice takes no filter down, even with no ties: a model tester saw a join of 12 million rows made whole for two lanes of fifty.

@@ -239,3 +239,11 @@ def test_JU17_a_table_is_restored_by_the_name_that_sql_has_for_it(up, tmp_path, 
     cluster.run("backup", tmp_path / "backup")
     cluster.run("restore", tmp_path / "backup", name, "--as", "last_night")
     assert cluster.sql("SELECT lane FROM last_night") == [[1]]
+
+
+@pytest.mark.xfail(reason="JB05")
+def test_JB05_the_history_calls_a_large_delete_a_delete(up):
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS id FROM range(19990) r(i)")
+    cluster.sql("DELETE FROM t WHERE id < 15000")
+    assert "delete" in max(cluster.sql("DESCRIBE HISTORY t"), key=lambda version: version[0])

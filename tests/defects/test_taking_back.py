@@ -383,6 +383,7 @@ def test_JW19_an_answers_snapshot_does_not_name_another_table_after_a_swap(up):
 
 
 @pytest.mark.xfail(reason="JW20")
+@pytest.mark.slow
 def test_JW20_a_replacement_in_a_keyed_table_gets_through_beside_a_feed(up):
     cluster, stop, updates = up("--workers 3 --layout fixed"), threading.Event(), []
     cluster.load("t", "SELECT i AS id, 0 AS x FROM range(300000) z(i)", "--primary-key id")
