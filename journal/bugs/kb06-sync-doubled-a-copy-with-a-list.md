@@ -8,6 +8,6 @@
 
 **Cause.** `sample_conditions` in crates/lake/src/probes.rs compares every column, JSON too, which SQL refuses. `require_unseen_rows` in crates/ballpark/src/client/load/sync.rs takes any such error for "no such row".
 
-**Fix.** JSON is compared as its text, and bytes are left out. A search that fails refuses the `sync`.
+**Fix.** JSON is compared as its text, and bytes are left out. Refusing the `sync` after any failed search was tried, and stopped sound ones (KD04).
 
 **Test.** `KB06` in tests/defects/test_connectors.py.

@@ -97,21 +97,24 @@ async fn without_gaps(target: &Target, first: &Listing) -> Result<Arc<Listing>> 
 }
 
 impl Job<'_> {
-    /// A copy of a table has its rows, but not its record of files.
+    /// A copy of a table has its rows, but not its record of files. An upsert cannot double them.
     pub(super) async fn require_unseen_rows(&self, reading: &Arc<Reading>) -> Result<()> {
         let table = &self.target.table;
-        if !self.is_first_sync || self.client.schema(table).await?.is_none() {
+        if !self.is_first_sync || self.target.upsert().is_some() || self.client.schema(table).await?.is_none()
+        {
             return Ok(());
         }
         let (reading, files) = (reading.clone(), self.files.clone());
         let conditions =
             spawn_blocking(move || reading.sample_conditions(files)).await.map_err(Error::bug)??;
         let advice = "first run `ballpark load` on them, with --replace if they are in already";
-        // The copy may have left some rows out, so one is enough.
-        let looking = format!("looking for the rows of these files in {table} (instead, {advice})");
-        if conditions.is_empty()
-            || !self.has_row_where(&conditions.join(" OR ")).await.map_err(|it| it.during(looking))?
-        {
+        // The copy may have left some rows out, so one is enough. A row with a column that the table lacks is none of its own.
+        let unless_passing = |error: Error| if error.is_transient() { Err(error) } else { Ok(false) };
+        let mut has_any = false;
+        for condition in conditions {
+            has_any = has_any || self.has_row_where(&condition).await.or_else(unless_passing)?;
+        }
+        if !has_any {
             return Ok(());
         }
         let message = format!(
