@@ -16,7 +16,7 @@ Model testers found where two met: [a retention](bugs/a-restore-revived-a-retent
 | What clients rely on | Ids | Only adds to them |
 
 `past/state.rs` takes `Table` and `Snapshot` apart with no `..`, and the history does the same with what outlives the versions. So a new field does not compile until it is decided.
-tests/defects/test_table_state.py holds real clusters to the table by seeded histories.
+tests/defects/test_table_state.py holds real clusters to the table by seeded histories. The catalog's `tests/ids.rs` does so for ids, across restarts from any checkpoint.
 
 ## Options that lost
 

@@ -6,7 +6,9 @@
 
 **Cause.** A replaced table counts as dropped, and a restore preferred what a dropped table last had. The reply went by the present table.
 
-**Fix.** The retention and the owner are those that the name has, or last had. One function gives them to the entry and to the reply. See [the parts of a table](../the-parts-of-a-table.md).
+**Fix.** The retention and the owner are those that the name has. One function gives them to the entry and to the reply. See [the parts of a table](../the-parts-of-a-table.md).
+
+The first fix gave a free name the retention of the table that was last dropped under it. A model tester of the fixes showed that this may be an unrelated table's (KD01), and the model had the same mistake. A dropped table now has its own retention or none.
 
 **Test.** `JW16`, `JO20`, `JP05` and `JK06` in tests/defects, and the model in test_table_state.py.
 

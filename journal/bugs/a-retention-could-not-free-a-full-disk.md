@@ -10,4 +10,6 @@
 
 **Test.** `test_KC09_*` in tests/defects/test_upkeep_and_restores.py. Its control leaves the disks empty.
 
-**Open.**
+**Fix.** If the deletion fails for a full disk, the rows go up to the last day at which no segment would be cut, which needs no mask. That does not help where segments overlap all the way back.
+
+**Cost.** None.

@@ -10,4 +10,6 @@
 
 **Test.** `test_KC11_*` in tests/defects/test_upkeep_and_restores.py. Its control stops and starts the whole cluster.
 
-**Open.**
+**Fix.** A restart passes over every worker that has retired, running or not.
+
+**Cost.** None.

@@ -10,4 +10,6 @@
 
 **Test.** `test_KC10_*` in tests/defects/test_upkeep_and_restores.py. Its control replaces the whole disks.
 
-**Open.**
+**Fix.** The leader of upkeep counts the missing copies by table, and the status takes those in.
+
+**Cost.** A field in the leader's status.

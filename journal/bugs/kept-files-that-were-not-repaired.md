@@ -10,4 +10,4 @@
 
 **Test.** `JO01`, `JW21`, `JO03` and `JO15` in tests/defects, and `a_dropped_table_whose_files_are_lost` in test_versions_in_doubt.py.
 
-**Cost.** A dropped table is repaired for its day. A dead worker that may have the last copy of a version stays listed until that is forgotten. The leader remembers each worker's listed files, at 16 bytes a copy.
+**Cost.** A dropped table is repaired for its day. A dead worker that may have the last copy of a version stays listed for 15 times `--away-seconds`. At first it stayed until that was forgotten, which a model tester of the fixes showed to stall the steps for lost rows for a day (KD02). A worker that is paused for longer than that can still leave with such a copy. The leader remembers each worker's listed files, at 16 bytes a copy.

@@ -10,4 +10,6 @@
 
 **Test.** `test_KC07_*` in tests/defects/test_upkeep_and_restores.py. Its control has the default history, so that repair ends before the sweep begins.
 
-**Open.**
+**Fix.** An unlisted copy stays until the listed ones are in as many zones as they can be.
+
+**Cost.** Such copies take their room for longer.

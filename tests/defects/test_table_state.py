@@ -1,4 +1,4 @@
-"""What RESTORE, UNDROP, undo, replacing, emptying and renaming do with each part of a table, against a model of docs/versions.md."""
+"""What RESTORE, UNDROP, undo, replacing, emptying, renaming and a backup do with each part of a table, against a model of docs/versions.md."""
 
 import copy
 import itertools
@@ -34,6 +34,8 @@ class Table:
     # By each id that is used: the words of its command, and whether the table then had a note.
     ids: dict = field(default_factory=dict)
     ids_ever: dict = field(default_factory=dict)
+    # By each id of a statement: the name that it gave, and its text.
+    statements: dict = field(default_factory=dict)
 
 
 class History:
@@ -73,9 +75,9 @@ class History:
     def step(self):
         name = self.dice.choice(self.names[: 2 if self.tables else 1] + list(self.tables))
         if name in self.tables:
-            steps = [self.load, self.restore, self.repeat] * 3 + [self.undo, self.feed] * 2
+            steps = [self.load, self.restore, self.repeat] * 3 + [self.undo, self.feed, self.insert] * 2
             steps += [self.replace_rows, self.truncate, self.replace, self.drop, self.rename]
-            steps += [self.retain, self.alter, self.sync]
+            steps += [self.retain, self.alter, self.sync, self.back_up]
             self.dice.choice(steps)(name, self.tables[name])
         else:
             self.dice.choice([self.create, self.undrop, self.restore])(name, None)
@@ -112,6 +114,24 @@ class History:
             elif had_note == table.now.has_note:
                 assert again.returncode == 0, again.stderr
 
+    def insert(self, name, table):
+        """Those that came before are sent again, and change nothing."""
+        for number, (given, sql) in table.statements.items():
+            if given == name:
+                self.must(sql, statement_id=f"{name}-{number}")
+        number = next(self.numbers)
+        sql = f"INSERT INTO {name} (id, day, v) VALUES ({number}, '2026-01-01', 1)"
+        self.must(sql, statement_id=f"{name}-{number}")
+        table.now.rows.add(number)
+        table.statements[number] = name, sql
+
+    def back_up(self, name, table):
+        if free := [it for it in self.names if it not in self.tables]:
+            self.run("backup", place := self.folder / "backup")
+            self.run("restore", place, name, "--as", new := self.dice.choice(free))
+            self.tables[new] = copy.deepcopy(table)
+            self.tables[new].statements = {}
+
     def undo(self, name, table):
         before = copy.deepcopy(table.now)
         number = self.dice.choice([self.load, self.replace_rows])(name, table)
@@ -137,7 +157,8 @@ class History:
             table.now.rows |= {key} - table.now.deleted_keys
 
     def sync(self, name, table):
-        if table.now.has_note or table.now.rows and not table.now.synced_files:
+        """It refuses a table that has files of another source."""
+        if table.now.has_note or table.now.has_key or table.now.loads or table.now.rows - table.now.synced_files:
             return
         number = next(self.numbers)
         self.file(table, number).rename(self.folder / f"synced/{number}.csv")
@@ -188,18 +209,28 @@ class History:
         assert (self.sql(f"RESTORE TABLE {name} TO VERSION AS OF {snapshot}") is None) == is_elsewhere
         if is_elsewhere:
             return
-        table.retention = (present or (self.dropped.get(name) or [table])[-1]).retention
+        if present:
+            table.retention = present.retention
+        elif table.retention:
+            # Its own may have ended with a successor, but it gets no other table's.
+            assert self.retention_of(name) in (table.retention, None)
+            table.retention = self.retention_of(name)
         for dropped in self.dropped.values():
             dropped[:] = [it for it in dropped if it is not table]
         if present not in (None, table):
             self.dropped.setdefault(name, []).append(present)
             table.owner, table.ids = present.owner, present.ids | table.ids
+            table.statements |= present.statements
         table.ids |= {number: table.ids_ever[number] for number in version.loads}
         table.now, self.tables[name] = copy.deepcopy(version), table
 
     def rows_of(self, relation):
         rows = self.sql(f"SELECT * FROM {relation}")
         return rows and sorted((row[0], len(row) == 4) for row in rows)
+
+    def retention_of(self, name):
+        found = re.search(r"\d+ years", json.dumps(self.must(f"DESCRIBE {name}")))
+        return found and found[0]
 
     def check(self, name):
         def wanted(version):
@@ -209,7 +240,7 @@ class History:
         assert self.rows_of(name) == (table and wanted(table.now))
         if table:
             described = json.dumps(self.must(f"DESCRIBE {name}"))
-            assert re.findall(r"\d+ years", described) == ([table.retention] if table.retention else [])
+            assert self.retention_of(name) == table.retention
             assert ("primary key" in described.lower()) == table.now.has_key, described
         snapshot, tables = self.dice.choice(list(self.past.items()))
         for then, (_, version) in tables.items():

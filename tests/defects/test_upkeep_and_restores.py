@@ -17,10 +17,6 @@ from test_sick_disks import faulty  # noqa: F401
 SHORT_HISTORY = "--coordinator-flag=--history-seconds=2 --coordinator-flag=--versions-seconds=3600"
 
 
-def with_and_without(name, reason):
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=pytest.mark.xfail(reason=reason))])
-
-
 def status(cluster):
     return json.loads(cluster.run("status", "--json").stdout)
 
@@ -206,9 +202,7 @@ def test_KC06_a_backup_does_not_pass_over_a_damaged_version(up, tmp_path, is_dro
     assert restore.returncode == 0 or segment in second.stderr, restore.stderr
 
 
-@with_and_without(
-    "is_swept_soon", "KC07: the sweep removes a returning zone's copies while all the listed ones are in the other"
-)
+@pytest.mark.parametrize("is_swept_soon", [False, True])
 def test_KC07_a_zone_that_returns_keeps_its_copies(faulty, is_swept_soon):  # noqa: F811
     """The sweep waits a minute, or the history if that is shorter. Slow disks stand for many files to check."""
     history = SHORT_HISTORY if is_swept_soon else ""
@@ -271,12 +265,12 @@ def expire_old_days_on_full_disks(folder):
     expire_old_days(folder, fills=True)
 
 
-@with_and_without("is_full", "KC09: on full disks a retention removes nothing, not even whole files")
+@pytest.mark.parametrize("is_full", [False, True])
 def test_KC09_a_retention_frees_a_full_disk(tmp_path, is_full):
     alone(expire_old_days_on_full_disks if is_full else expire_old_days, tmp_path)
 
 
-@with_and_without("keeps_the_disks", "KC10: a table's line in the status ignores copies that are known to be missing")
+@pytest.mark.parametrize("keeps_the_disks", [False, True])
 def test_KC10_the_status_says_which_table_has_no_copy(up, keeps_the_disks):
     cluster = up("--workers 3 --copies 2 --partitions 1")
     cluster.load("t", "SELECT range AS id FROM range(1000)")
@@ -292,7 +286,7 @@ def test_KC10_the_status_says_which_table_has_no_copy(up, keeps_the_disks):
     assert (table["short_of_copies"], table["unreachable"]) == (1, 1)
 
 
-@with_and_without("is_rolling", "KC11: `cluster restart` has a retired worker join again")
+@pytest.mark.parametrize("is_rolling", [False, True])
 def test_KC11_a_restart_leaves_a_retired_worker_out(up, is_rolling):
     cluster = up("--workers 3 --copies 2 --partitions 1")
     cluster.run("retire", "worker-2")

@@ -89,8 +89,29 @@ def test_a_retention_is_not_turned_on_another_column(cluster):
     before = version(cluster)
     cluster.sql("CREATE OR REPLACE TABLE people WITH (time_column = day) AS SELECT * FROM people")
     cluster.sql("ALTER TABLE people SET (retention = '10 years')")
-    assert "its retention has ended" in cluster.run("query", f"RESTORE TABLE people TO VERSION AS OF {before}").stdout
+    assert "10 years has ended" in cluster.run("query", f"RESTORE TABLE people TO VERSION AS OF {before}").stdout
     assert "10 years" not in json.dumps(cluster.sql("DESCRIBE people"))
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_a_dropped_table_gets_no_retention_from_a_namesake(cluster, is_later):
+    name = f"namesake_{int(is_later)}"
+
+    def make_and_drop_the_other():
+        cluster.sql(f"CREATE TABLE {name} (day DATE) WITH (time_column = day)")
+        cluster.sql(f"ALTER TABLE {name} SET (retention = '3 days')")
+        cluster.sql(f"DROP TABLE {name}")
+
+    if not is_later:
+        make_and_drop_the_other()
+    cluster.sql(f"CREATE TABLE {name} WITH (time_column = day) AS SELECT DATE '2025-01-01' AS day")
+    before = version(cluster)
+    cluster.sql(f"ALTER TABLE {name} RENAME TO {name}_old")
+    cluster.sql(f"DROP TABLE {name}_old")
+    if is_later:
+        make_and_drop_the_other()
+    cluster.sql(f"RESTORE TABLE {name} TO VERSION AS OF {before}")
+    assert "3 days" not in json.dumps(cluster.sql(f"DESCRIBE {name}"))
 
 
 def test_a_restore_takes_back_a_mistaken_confirmation(cluster):
@@ -112,6 +133,18 @@ def test_a_backup_knows_which_loads_were_taken_out(cluster, tmp_path):
     assert "taken out" in cluster.run("load", "restored", first, "--load-id", "first", check=False).stderr
     assert "already in" in cluster.run("load", "restored", second, "--load-id", "second", "--replace").stdout
     assert cluster.sql("SELECT id FROM restored") == [[2]]
+
+
+def test_a_dead_worker_with_the_only_copy_of_a_dropped_table_leaves_in_the_end(up):
+    flags = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--versions-seconds=3600"
+    cluster = up(f"--workers 3 --copies 1 --partitions 1 {flags} --coordinator-flag=--away-seconds=1")
+    cluster.load("t", "SELECT 1 AS id")
+    [holder] = [name for name in cluster.nodes if name.startswith("worker") and files_of(cluster, name)]
+    cluster.sql("DROP TABLE t")
+    cluster.kill(holder)
+    cluster.run("retire", holder)
+    eventually(lambda: len(status(cluster)["workers"]) == 2)
+    assert "nothing was restored" in refusal(cluster, "UNDROP TABLE t")
 
 
 def test_the_status_tells_of_a_dropped_table_whose_files_are_lost(up):

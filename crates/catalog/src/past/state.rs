@@ -3,12 +3,9 @@
 //! docs/versions.md has the same as a table, with what the other changes do. The patterns here name every field and have no
 //! `..`, so a new part does not compile until it is decided.
 
-use std::sync::Arc;
-
-use arrow_schema::Field;
 use serde::{Deserialize, Serialize};
 
-use super::{Past, Revert, TableVersion, Timeline};
+use super::{Action, Past, Revert, TableVersion, Timeline};
 use crate::{Reckoning, Retention, Snapshot, Table};
 
 /// What a table has beside its rows and columns.
@@ -54,8 +51,10 @@ impl Table {
         }
     }
 
-    fn time_field(&self) -> Option<&Field> {
-        Some(self.schema.field(self.time_column?)).filter(|it| it.data_type().is_temporal())
+    /// Of a time column that a retention can go by.
+    fn time_name(&self) -> Option<&String> {
+        let field = self.schema.field(self.time_column?);
+        field.data_type().is_temporal().then(|| field.name())
     }
 }
 
@@ -95,7 +94,7 @@ impl Snapshot {
 
     /// What a `table` gets, which is that version brought back under its name.
     ///
-    /// A retention and an owner are settings, and belong to no version: they stay as the name has them, or last had. The
+    /// A retention and an owner are settings, and belong to no version: they stay as the name has them, or as it was dropped. The
     /// retention's count follows from the rows, and so is the version's.
     pub fn belongings_after(&self, revert: &Revert, to: TableVersion, table: &Table) -> Belongings {
         let Some(timeline) = self.past.of(to.table_id) else { return Belongings::default() };
@@ -105,30 +104,36 @@ impl Snapshot {
         if revert.is_of_format_18 {
             return as_dropped(timeline).or(kept).unwrap_or_default();
         }
-        let Belongings { owner, reckoning, .. } = kept.or_else(|| as_dropped(timeline)).unwrap_or_default();
-        let last_bearer = present.cloned().or_else(|| self.past.as_last_dropped(&table.name));
-        let retention = match last_bearer.filter(|it| it.id != to.table_id) {
-            // A retention that was set for one column says nothing of another.
-            Some(other) => {
-                let [its, own] = [&*other, table].map(|it| it.time_field().map(Field::name));
-                other.retention.clone().filter(|_| its == own)
+        let Belongings { owner, retention, reckoning } =
+            kept.or_else(|| as_dropped(timeline)).unwrap_or_default();
+        let holds = match present {
+            None if timeline.is_last(to.version) => return Belongings { owner, retention, reckoning },
+            // Whoever gave its successor another retention has ended this one. The other may be meant for other rows.
+            None => {
+                self.past.successors(timeline, &table.name).all(|it| it.retention() == retention.as_ref())
             }
-            None => present.map_or_else(|| as_dropped(timeline)?.retention, |it| it.retention.clone()),
+            // A retention that was set for one column says nothing of another.
+            Some(other) => other.id == to.table_id || other.time_name() == table.time_name(),
         };
-        let is_undrop = present.is_none() && timeline.is_last(to.version);
-        Belongings {
-            owner,
-            retention,
-            reckoning: if is_undrop { reckoning } else { timeline.reckoning_at(to.version).cloned() },
-        }
+        let reckoning = timeline.reckoning_at(to.version).cloned();
+        Belongings { owner, retention: retention.filter(|_| holds), reckoning }
+    }
+}
+
+impl Timeline {
+    /// The one that it has, or had when it was dropped.
+    pub fn retention(&self) -> Option<&Retention> {
+        let dropped = self.dropped.as_ref().map(|it| &it.retention);
+        self.present.as_ref().map(|it| &it.retention).or(dropped)?.as_ref()
     }
 }
 
 impl Past {
-    /// The table that was last dropped under this name, with its retention.
-    fn as_last_dropped(&self, name: &str) -> Option<Arc<Table>> {
-        let (id, timeline) = self.last_dropped(name)?;
-        let table = timeline.table_at(timeline.earlier.back()?.made.version, id)?;
-        Some(Arc::new(Table { retention: timeline.dropped.as_ref()?.retention.clone(), ..table }))
+    /// The tables that have had this name since one was dropped.
+    fn successors<'a>(&'a self, dropped: &'a Timeline, name: &'a str) -> impl Iterator<Item = &'a Timeline> {
+        self.timelines().filter(move |it| {
+            let since = it.events().take_while(|event| event.version >= dropped.last.version);
+            since.filter(|event| event.action != Action::Drop).any(|event| it.name_at(event.version) == name)
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 mod commits;
 mod embedded;
+mod ids;
 mod masks;
 mod mirror;
 mod parts;

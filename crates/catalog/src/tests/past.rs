@@ -19,16 +19,19 @@ use crate::{
 };
 
 const SECOND: Duration = Duration::from_secs(1);
+/// So many entries stay in the history.
+const KEPT: u64 = 12;
 
 /// A log whose entries are stamped by a clock of its own.
-struct Log {
-    history: History,
+pub struct Log {
+    pub history: History,
+    entries: Vec<(u64, Vec<u8>)>,
     time: Duration,
 }
 
 impl Log {
-    fn new() -> Self {
-        let mut log = Self { history: History::default(), time: 1000 * SECOND };
+    pub fn new() -> Self {
+        let mut log = Self { history: History::default(), entries: Vec::new(), time: 1000 * SECOND };
         log.commit("", Change::Found { cluster: 1, secret: [0; 32], partitions: 4, copies: 2 });
         log.commit("", Change::Join(vec![worker(0, 0), worker(2, 2)]));
         log.create();
@@ -43,21 +46,34 @@ impl Log {
         );
     }
 
-    fn now(&self) -> Arc<Snapshot> {
+    pub fn now(&self) -> Arc<Snapshot> {
         self.history.latest().clone()
     }
 
-    fn commit(&mut self, user: &str, change: Change) {
+    pub fn commit(&mut self, user: &str, change: Change) {
         rules::check(&self.history, &change).unwrap();
         self.commit_unchecked(user, change);
     }
 
-    fn commit_unchecked(&mut self, user: &str, change: Change) {
+    pub fn commit_unchecked(&mut self, user: &str, change: Change) {
         let stamped = Change::Stamped(Stamp { time: self.time, user: Some(user.into()) }, change.into());
         let (version, record) = (self.now().version + 1, encode(&self.history.next_entry(stamped)).unwrap());
-        let tail =
-            Tail { oldest: version - 1, checkpoint: None, entries: vec![(version, record)], end: version };
+        self.entries.push((version, record.clone()));
+        let tail = Tail {
+            oldest: self.history.oldest().max(version.saturating_sub(KEPT)),
+            checkpoint: None,
+            entries: vec![(version, record)],
+            end: version,
+        };
         self.history = self.history.followed_by(&tail).unwrap();
+    }
+
+    /// From a checkpoint of an earlier version that is made now, and the entries after it.
+    pub fn restart_from(&mut self, oldest: u64) {
+        let Some((snapshot, lasting)) = self.history.checkpoint(oldest) else { return };
+        let (checkpoint, entries) = (encode_checkpoint(&snapshot, &lasting).ok(), self.entries.clone());
+        let tail = Tail { oldest, checkpoint, entries, end: self.now().version };
+        self.history = History::default().followed_by(&tail).unwrap();
     }
 
     /// From nothing but a checkpoint.
@@ -71,7 +87,7 @@ impl Log {
         bytes
     }
 
-    fn write(&self) -> Write {
+    pub fn write(&self) -> Write {
         Write::of(&self.now().tables["t"], self.now().version)
     }
 
@@ -100,7 +116,7 @@ impl Log {
         self.commit("", Change::Replace(merge));
     }
 
-    fn restore(&mut self, version: u64) {
+    pub fn restore(&mut self, version: u64) {
         let now = self.now();
         let mut revert = Revert::new("t", now.version_at("t", Moment::Version(version)).unwrap(), &now);
         let files = revert.tables(&now, 0).unwrap().remove(0).table.segments;

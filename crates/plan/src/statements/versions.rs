@@ -145,8 +145,13 @@ fn reverting(revert: Revert, verb: &str, snapshot: &Snapshot) -> Result<Statemen
     );
     if let Some(retention) = snapshot.belongings_after(&revert, revert.to, &table).retention {
         outcome += &format!("; its retention of {} still holds", retention.interval);
-    } else if present.is_some_and(|present| present.retention.is_some()) {
-        outcome += "; its retention has ended, since that version has not the same time column";
+    } else if let Some(replaced) = snapshot.past.of(revert.replaces.unwrap_or(revert.to.table_id))
+        && let Some(retention) = replaced.retention()
+    {
+        outcome += &format!(
+            "; the retention of {} has ended, since it may not be meant for these rows",
+            retention.interval
+        );
     }
     Ok(Statement::Write(Write::Revert { revert: revert.into(), outcome }.into()))
 }

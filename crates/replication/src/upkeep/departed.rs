@@ -47,7 +47,8 @@ impl<F: Fleet> Steward<'_, F> {
         let mut due = Vec::new();
         for file in history.kept_files() {
             let sources = survey.holders_of(&file, &unlisted);
-            if view.are_enough(&staying(&sources, snapshot)) {
+            let is_awaited = history.contains(&file.stored.info.id);
+            if view.are_enough(&if is_awaited { sources.clone() } else { staying(&sources, snapshot) }) {
                 continue;
             }
             if sources.is_empty() {
@@ -94,7 +95,7 @@ impl<F: Fleet> Steward<'_, F> {
     }
 }
 
-/// A retiring worker does not wait for these files to expire, so its copies do not count.
+/// A retiring worker waits for the history's files to expire, but not for those of earlier versions. Its copies of these do not count.
 pub(super) fn staying<'a>(names: &[&'a String], snapshot: &Snapshot) -> Vec<&'a String> {
     let stays = |name: &&String| snapshot.workers.get(*name).is_some_and(|worker| !worker.retiring);
     names.iter().copied().filter(stays).collect()

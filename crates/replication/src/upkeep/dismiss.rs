@@ -6,7 +6,7 @@
 //! and earlier versions.
 //!
 //! One that is silent may only be paused or cut off, so it is taken to have all that it last had. Once it is away, it waits only
-//! for those copies.
+//! for those copies. In the end it is taken to be gone for good, as its operator has said, with the versions that only it had.
 
 use ballpark_catalog::{Change, History, Worker};
 use ballpark_error::Result;
@@ -17,6 +17,9 @@ use super::departed::staying;
 use super::repair::View;
 use super::{InUse, Steward};
 use crate::copies::Fleet;
+
+/// So many times as long as makes it away: by default, a quarter of an hour.
+const GONE_AFTER: u32 = 15;
 
 impl<F: Fleet> Steward<'_, F> {
     /// `in_use` is awaited only if it matters.
@@ -56,7 +59,9 @@ impl<F: Fleet> Steward<'_, F> {
         let (seen, spares) = (survey.workers.get(&worker.name)?, survey.spares());
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         let are_few = |holders: &[&String]| !view.are_enough(&staying(holders, snapshot));
-        let mut its = history.kept_files().filter(|file| seen.may_have(&worker.name, file));
+        let is_gone = seen.is_away(self.fleet.now(), self.options.away_after.saturating_mul(GONE_AFTER));
+        let awaited = history.kept_files().filter(|file| !is_gone || history.contains(&file.stored.info.id));
+        let mut its = awaited.filter(|file| seen.may_have(&worker.name, file));
         let is_needed = its.any(|file| are_few(&survey.holders_of(&file, &spares)));
         let scarce = seen.unlisted.keys().filter(|id| are_few(spares.get(id).map_or(&[], Vec::as_slice)));
         (!is_needed).then(|| scarce.copied().collect())
