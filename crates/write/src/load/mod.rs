@@ -41,7 +41,7 @@ use ballpark_replication::Replication;
 use ballpark_replication::ingest::{Delivery, Identity, Loaded, Source, Turn, Turns, within_memory};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 pub use self::import::Import;
 pub(crate) use self::import::{Imports, routes as worker_routes};
@@ -64,8 +64,6 @@ pub enum Rows<'a> {
 
 pub struct Loads {
     turns: Turns,
-    /// Held from the check of a quota to the commit, so that two loads cannot both take the last of it.
-    quota_turn: Semaphore,
     places: Places,
     pub drafts: OpenDrafts,
 }
@@ -73,7 +71,7 @@ pub struct Loads {
 impl Loads {
     pub fn new(places: Places) -> Self {
         let turns = Turns::new(within_memory(MOST_LOADS_AT_ONCE));
-        Self { turns, quota_turn: Semaphore::new(1), places, drafts: OpenDrafts::default() }
+        Self { turns, places, drafts: OpenDrafts::default() }
     }
 }
 
@@ -170,7 +168,6 @@ impl Writes {
             self.require_writer(request.writer.as_ref(), &request.table)?;
             may_read()?;
             let mut keys = KeyCheck::of_delivery(self, &delivery, &identity.id, few).await?;
-            let quota_turn = if quota.is_some() { Some(self.loads.quota_turn.acquire().await) } else { None };
             quota
                 .iter()
                 .try_for_each(|quota| quota.require_room(&delivery.placed(), &self.catalog.known()))?;
@@ -190,7 +187,7 @@ impl Writes {
                 }
             };
             let loaded = delivery.loaded(&identity, landed.version)?;
-            drop((carried, keys, quota_turn));
+            drop((carried, keys));
             landed.acknowledge().await.map(|_| loaded)
         }
         .await;
