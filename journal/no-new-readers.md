@@ -31,7 +31,7 @@ dbt builds `m__dbt_tmp`, renames `m` to `m__dbt_backup`, and renames the first t
 
 ## What is left
 
-- A table that was renamed, closed and dropped, and whose versions have since been forgotten, is restored by the grants of its name in the backup.
+- Once nothing is kept of a table, a restore [cannot know its later names](bugs/what-the-first-fixes-of-rights-missed.md), and closes it by all that it may have had. It misses one that the backup has closed already.
 - `UNDROP` gives a table the readers that its name has now.
 
 tests/defects/test_rights_model.py holds all this to a model, by seeded histories.

@@ -10,12 +10,21 @@ use crate::access::Grantees;
 use crate::names::owner_of;
 use crate::{
     Access, AccessChange, Change, GROUP, PUBLIC, SchemaChange, Snapshot, Timeline, USER, is_personal_to,
-    personal_schema_of,
 };
 use ballpark_error::{Code, Error, Result};
 
 /// dbt builds a model under its name and this, and then renames it. The model's grants say whom those rows are for.
 const BEING_BUILT: &str = "__dbt_tmp";
+/// It sets the last build aside under this.
+const SET_ASIDE: &str = "__dbt_backup";
+/// It cuts a model's name, so that it has no more characters with either.
+const LONGEST_DBT_NAME: usize = 63;
+
+/// Whether dbt makes this name of the model's and the suffix.
+fn is_made_of(name: &str, model: &str, suffix: &str) -> bool {
+    let is_cut = || name.split_once('.').map_or(name, |(_, table)| table).chars().count() == LONGEST_DBT_NAME;
+    name.strip_suffix(suffix).is_some_and(|stem| stem == model || is_cut() && model.starts_with(stem))
+}
 
 /// A bare address is always that user, and any other bare name is at least that group.
 fn reaches(audience: &Grantees, grantee: &str) -> bool {
@@ -58,17 +67,19 @@ impl Access {
     fn opens(&self, old: &str, new: &str) -> bool {
         let mut after = Self { saved: Vec::new(), ..self.clone() };
         after.follow_rename(old, new);
-        let names = [new].into_iter().chain(new.strip_suffix(BEING_BUILT));
-        let is_built = old.strip_suffix(BEING_BUILT) == Some(new) && !self.readers.contains_key(old);
+        let models = self.readers.keys().map(String::as_str).filter(|it| is_made_of(new, it, BEING_BUILT));
+        let names = models.chain([new]);
+        let is_built = is_made_of(old, new, BEING_BUILT) && !self.readers.contains_key(old);
         !is_built && names.into_iter().any(|it| !is_within(&after.audience_of(it), &self.audience_of(old)))
     }
 
     /// A table that is set aside, as `t` is to `t_old`, leaves its grants on that name, where no later REVOKE on `t` reaches them.
     /// So the next one narrows them. Any other name's grants may be meant for another table, and are left to an admin.
     fn narrowing_for(&self, old: &str, new: &str) -> Option<AccessChange> {
-        let is_set_aside = new.starts_with(old) && !new.ends_with(BEING_BUILT);
-        (is_set_aside && personal_schema_of(new).is_none() && self.opens(old, new))
-            .then(|| AccessChange::Narrow([(new.into(), self.audience_of(old))].into()))
+        let is_set_aside = new.starts_with(old) || is_made_of(new, old, SET_ASIDE);
+        let narrowing = AccessChange::Narrow([(new.into(), self.audience_of(old))].into());
+        // Some names go by the grants of another.
+        (is_set_aside && self.opens(old, new) && !self.after(&narrowing).opens(old, new)).then_some(narrowing)
     }
 
     pub fn require_no_new_readers(&self, old: &str, new: &str) -> Result<()> {

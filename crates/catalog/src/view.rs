@@ -43,6 +43,9 @@ pub struct Origin {
     /// For each of those tables whose columns may since have been renamed: its id before that, and the id of each column then.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     column_ids: BTreeMap<String, (u64, BTreeMap<String, String>)>,
+    /// The names that had been given to other columns when each table was dropped, replaced or renamed. Its successor may be a copy.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    reused: BTreeMap<String, BTreeSet<String>>,
     /// Whether this was worked out later, without planning the view. It then has no columns of views.
     pub is_inferred: bool,
     /// The names by which a grant reaches its author, besides PUBLIC: their own, and those of their groups.
@@ -276,10 +279,14 @@ impl Origin {
     }
 
     /// The names in this table that have come to stand for other columns than when the view was made.
-    pub fn reused_names(&self, table: &Table, snapshot: &Snapshot) -> Vec<String> {
-        let Some(then) = self.column_ids_of(table, snapshot) else { return Vec::new() };
-        let reused = column_ids(table).filter(|(name, id)| then.get(name).is_some_and(|then| then != id));
-        reused.map(|(name, _)| name).collect()
+    pub fn reused_names(&self, table: &Table, snapshot: &Snapshot) -> BTreeSet<String> {
+        let then = self.column_ids_of(table, snapshot);
+        let reused = column_ids(table)
+            .filter(|(name, id)| then.and_then(|it| it.get(name)).is_some_and(|it| it != id));
+        reused
+            .map(|(name, _)| name)
+            .chain(self.reused.get(&table.name).into_iter().flatten().cloned())
+            .collect()
     }
 
     /// Parts a text that may end with an origin, as [`View::backed_up`] writes one.
@@ -327,21 +334,30 @@ impl Snapshot {
             .or_else(|| self.grants_before(change).map(Change::Access))
     }
 
-    /// A view must know its table's columns by their ids before their names can change.
+    /// A view must know its table's columns by their ids before their names can change, and which have before the table goes.
     fn pin_columns_before(&self, part: &Change) -> Option<Change> {
-        let table = self.tables.get(match part {
-            Change::Alter(it) if !it.only_adds_columns() => &it.table.name,
-            Change::Revert(it) => &it.name,
+        let (table, may_rename, goes) = match part {
+            Change::Alter(it) if !it.only_adds_columns() => {
+                (&it.table.name, true, it.table.name != it.becomes.name)
+            }
+            Change::Revert(it) => (&it.name, true, false),
+            Change::ReplaceTable(it) => (&it.table.name, false, true),
+            Change::DropTable { name } => (name, false, true),
             _ => return None,
-        })?;
+        };
+        let table = self.tables.get(table)?;
         self.views.iter().find_map(|(name, view)| {
-            let is_due = |it: &&Origin| {
-                it.columns.contains_key(&table.name) && it.column_ids_of(table, self).is_none()
-            };
-            let mut origin = view.origin.as_ref().filter(is_due)?.clone();
-            origin.column_ids.insert(table.name.clone(), (table.id, column_ids(table).collect()));
-            let view = View { origin: Some(origin), ..view.clone() };
-            Some(Change::CreateView { name: name.clone(), view, or_replace: true })
+            let mut origin = view.origin.as_ref().filter(|it| it.columns.contains_key(&table.name))?.clone();
+            if may_rename && origin.column_ids_of(table, self).is_none() {
+                origin.column_ids.insert(table.name.clone(), (table.id, column_ids(table).collect()));
+            }
+            let reused = origin.reused_names(table, self);
+            if goes && !reused.is_empty() {
+                origin.reused.insert(table.name.clone(), reused);
+            }
+            let view =
+                View { origin: Some(origin).filter(|it| Some(it) != view.origin.as_ref()), ..view.clone() };
+            view.origin.is_some().then(|| Change::CreateView { name: name.clone(), view, or_replace: true })
         })
     }
 

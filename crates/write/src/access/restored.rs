@@ -1,10 +1,10 @@
 //! Who may read what a restore brings back: only those who could by the backup's grants, and can by the cluster's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballpark_catalog::{
-    AccessChange, Change, Grantees, PUBLIC, PUBLIC_SCHEMA, Snapshot, is_personal_to, is_within, narrowed,
-    personal_schema_of, schema_granted_by,
+    AccessChange, Change, Grantees, PUBLIC, PUBLIC_SCHEMA, QUERY_HISTORY, Snapshot, is_personal_to,
+    is_within, narrowed, personal_schema_of, schema_granted_by,
 };
 use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,9 @@ use crate::Writes;
 pub struct ReadersToRestore {
     /// That of the backup.
     pub cluster: uuid::Uuid,
+    pub snapshot: u64,
+    /// The names that it has closed.
+    pub closed: BTreeSet<String>,
     /// Only a whole restore closes what the cluster has of its own, and only if that is open to everybody.
     pub is_whole: bool,
     /// By the name that each table, view or schema's tables are to have.
@@ -50,11 +53,31 @@ fn is_in_use(name: &str, now: &Snapshot) -> bool {
     }
 }
 
+fn last_name(id: u64, now: &Snapshot) -> Option<&str> {
+    let present = || now.tables.values().find(|it| it.id == id).map(|it| it.name.as_str());
+    now.timeline_of(id).map(|it| it.name()).or_else(present)
+}
+
+/// Those that a table of which nothing is kept may have been closed under: in its schema, closed since the backup, and borne
+/// neither by a view nor by a table that the backup has. A table's id is the version that made it.
+fn possible_names<'a>(
+    name: &str,
+    (snapshot, closed): (u64, &BTreeSet<String>),
+    now: &'a Snapshot,
+) -> Vec<&'a String> {
+    let (schemas, schema) = (&now.access.schemas, now.access.schemas.split(name).0);
+    let is_anothers =
+        |it: &String| now.views.contains_key(it) || now.tables.get(it).is_some_and(|it| it.id <= snapshot);
+    let names =
+        now.access.readers.keys().filter(|it| schema_granted_by(it).is_none() && *it != QUERY_HISTORY);
+    names.filter(|it| schemas.split(it).0 == schema && !closed.contains(*it) && !is_anothers(it)).collect()
+}
+
 impl Writes {
     /// Comes before any rows, so that what was closed is never open.
     pub async fn restore_readers(
         &self,
-        ReadersToRestore { cluster, is_whole, names }: ReadersToRestore,
+        ReadersToRestore { cluster, snapshot, closed, is_whole, names }: ReadersToRestore,
         caller: &Caller,
     ) -> Result<BTreeMap<String, RestoredReaders>> {
         let now = self.catalog.latest().await?;
@@ -65,13 +88,16 @@ impl Writes {
                 self.require_loadable_name(&name, &now)?;
             }
             // It may have been renamed since the backup, and closed under its new name.
-            let since = backed_up.table_id.filter(|_| is_ours).and_then(|id| now.timeline_of(id));
-            let mut sources =
-                Vec::from_iter([backed_up.name].into_iter().chain(since.map(|it| it.name().into())));
+            let id = backed_up.table_id.filter(|_| is_ours);
+            let since = id.and_then(|id| last_name(id, &now));
+            let doubtful = match since.is_none() && id.is_some() {
+                true => possible_names(&backed_up.name, (snapshot, &closed), &now),
+                false => Vec::new(),
+            };
+            let mut sources = Vec::from_iter([backed_up.name].into_iter().chain(since.map(String::from)));
             sources.dedup();
-            let audience = sources
-                .iter()
-                .fold(backed_up.readers.clone(), |all, it| narrowed(&all, &access.audience_of(it)));
+            let bounds = sources.iter().chain(doubtful).map(|it| access.audience_of(it));
+            let audience = bounds.fold(backed_up.readers.clone(), |all, it| narrowed(&all, &it));
             let (before, mut narrowed_to) = (access.audience_of(&name), None);
             if personal_schema_of(&name).is_some() {
                 if !is_within(&before, &audience) && !is_personal_to(&name, &caller.name) {

@@ -1,6 +1,6 @@
 //! Has the cluster close each name that a restore is about to fill, as far as the backup and its own grants ask.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use ballpark_catalog::{Grantees, PUBLIC, PUBLIC_SCHEMA, QUERY_HISTORY, all_tables_in, tombstones_owner};
 use ballpark_cluster::{BackedUpReaders, Backup, ReadersToRestore, RestoredReaders};
@@ -13,6 +13,8 @@ use super::super::printable_lines;
 /// What a backup says of who may read its tables, views and schemas, by the names that they are to have.
 pub(super) struct Readers {
     cluster: uuid::Uuid,
+    snapshot: u64,
+    closed: BTreeSet<String>,
     is_whole: bool,
     tables: BTreeMap<String, BackedUpReaders>,
     others: BTreeMap<String, BackedUpReaders>,
@@ -33,7 +35,8 @@ impl Readers {
             !tables.contains_key(*name) && *name != QUERY_HISTORY && tombstones_owner(name).is_none()
         });
         let others = others.map(|(name, readers)| entry(name, None, Some(readers))).collect();
-        Self { cluster: backup.cluster, is_whole, tables, others }
+        let closed = backup.access.closed().chain(&backup.closed).map(|(name, _)| name.clone()).collect();
+        Self { cluster: backup.cluster, snapshot: backup.snapshot, closed, is_whole, tables, others }
     }
 
     /// Deleted keys that come with no table have no readers of their own, and are left to the admins.
@@ -78,7 +81,8 @@ impl Readers {
         names: impl Iterator<Item = (&'a String, &'a BackedUpReaders)>,
     ) -> Result<BTreeMap<String, RestoredReaders>> {
         let names = names.map(|(name, it)| (name.clone(), it.clone())).collect();
-        let asking = ReadersToRestore { cluster: self.cluster, is_whole: self.is_whole, names };
+        let Self { cluster, snapshot, is_whole, .. } = *self;
+        let asking = ReadersToRestore { cluster, snapshot, closed: self.closed.clone(), is_whole, names };
         client.put(&["access", "readers"], &asking).await?.json().await.map_err(Error::bug)
     }
 }
