@@ -53,6 +53,12 @@ fn is_in_use(name: &str, now: &Snapshot) -> bool {
     }
 }
 
+/// dbt sets a model's last build aside under such a name, and drops it. The grants that stay there are only those that the model
+/// once had, and nobody has closed anything.
+fn is_last_build(name: &str, now: &Snapshot) -> bool {
+    name.ends_with("__dbt_backup") && !now.has_relation(name)
+}
+
 fn last_name(id: u64, now: &Snapshot) -> Option<&str> {
     let present = || now.tables.values().find(|it| it.id == id).map(|it| it.name.as_str());
     now.timeline_of(id).map(|it| it.name()).or_else(present)
@@ -94,8 +100,13 @@ impl Writes {
                 true => possible_names(&backed_up.name, (snapshot, &closed), &now),
                 false => Vec::new(),
             };
-            let mut sources = Vec::from_iter([backed_up.name].into_iter().chain(since.map(String::from)));
+            let mut sources = Vec::from_iter(
+                [backed_up.name]
+                    .into_iter()
+                    .chain(since.filter(|it| !is_last_build(it, &now)).map(String::from)),
+            );
             sources.dedup();
+            let doubtful = doubtful.into_iter().filter(|it| !is_last_build(it, &now));
             let bounds = sources.iter().chain(doubtful).map(|it| access.audience_of(it));
             let audience = bounds.fold(backed_up.readers.clone(), |all, it| narrowed(&all, &it));
             let (before, mut narrowed_to) = (access.audience_of(&name), None);

@@ -215,7 +215,7 @@ async fn restore_from(
         let name = &table.definition.name;
         if is_resumed && client.sources(name, Some(&load_id_of(table))).await?.has_load {
             are_in.insert(name.clone());
-        } else if !may_have_own(name) && client.schema(name).await?.is_some() {
+        } else if !may_have_own(name) && exists(client, name).await? {
             let advice = "drop it, or name the tables to restore";
             return Err(Error::user(Code::TableExists, format!("table {name} already exists; {advice}")));
         }
@@ -395,6 +395,11 @@ impl Unfinished {
         }
         Ok(())
     }
+}
+
+/// Of a stored name. If no table bears it, the same text may mean another, as `public.t` does.
+async fn exists(client: &Client, name: &str) -> Result<bool> {
+    Ok(client.schema(name).await?.is_some() && client.stored_name(name).await? == name)
 }
 
 /// Whether running the restore again would not help the view or projection.
