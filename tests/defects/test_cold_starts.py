@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import time
 
 import pytest
 from harness import Refused, eventually
@@ -170,7 +171,6 @@ def test_SE03_a_loss_of_power_that_costs_one_disk_needs_no_operator(up, workers)
     assert count(cluster) == 1000
 
 
-@OPEN
 def test_W09_a_witness_that_slept_through_a_load_and_a_rollback_does_not_vouch(up):
     cluster = up()
     cluster.load("t", ids(0, 1000))
@@ -180,11 +180,14 @@ def test_W09_a_witness_that_slept_through_a_load_and_a_rollback_does_not_vouch(u
     for name in ("coordinator-0", "worker-0", "worker-1"):
         cluster.kill(name)
     put_back()
+    # A worker notices a pause of over 1.2 s.
+    time.sleep(1.3)
     cluster.resume("worker-2")
     for name in ("coordinator-0", "worker-0"):
         cluster.start(name)
-    if verdict(cluster, "start worker-1 with") == 1000:
-        raise StillOpen
+    assert verdict(cluster, "start worker-1 with") is None
+    cluster.start("worker-1")
+    assert eventually(lambda: count_or_none(cluster), 30) == 1005
 
 
 @pytest.mark.parametrize("has_served_since", [True, False])

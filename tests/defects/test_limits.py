@@ -253,7 +253,6 @@ def test_JS06_a_cancel_stops_the_making_of_a_partners_codes(start):
         )
 
 
-@pytest.mark.xfail(reason="JS07")
 @pytest.mark.slow
 def test_JS07_a_coordinator_serves_soon_after_a_cut_from_the_catalog_has_healed(own_network, start):
     cluster = start(2, "--workers 2 --catalog etcd --worker-flag=--threads=1")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import Refused, eventually
-from test_remnants import StillOpen
+from test_clients_and_rights import nft  # noqa: F401
 
 
 def command_of(cluster, name):
@@ -91,16 +91,13 @@ def test_FD11_a_count_that_waits_for_a_worker_ends_when_one_is_back(cluster):
     assert [*updates][-1]["rows"] == [[1]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StillOpen, reason="it cannot tell workers that have moved from those that are down"
-)
 def test_FD11_one_that_reaches_no_worker_lists_no_dropped_table(cluster):
     cluster.pause("coordinator-0")
     with replacement(cluster, "--listen") as (url, _):
         cluster.sql("DROP TABLE t", url=url)
         cluster.resume("coordinator-0")
-        if cluster.sql("SHOW TABLES"):
-            raise StillOpen
+        with pytest.raises(Refused, match="no worker answers"):
+            cluster.sql("SHOW TABLES")
 
 
 @pytest.mark.parametrize("name", ["coordinator-new", "coordinator-0"])
@@ -132,6 +129,27 @@ def test_RF05_a_replacement_that_was_out_of_reach_when_the_old_one_started_gives
         eventually(lambda: any(code in str(count(cluster, url)) for code in ["coordinator_replaced", "catalog_forked"]))
         cluster.load("t", "SELECT 1::BIGINT AS k")
         eventually(lambda: count(cluster, cluster.urls[0]) == 3)
+
+
+def test_RF05_a_replacement_that_reaches_only_the_workers_does_not_start_beside_the_old_one(nft, up):  # noqa: F811
+    cluster = up("--workers 2 --partitions 1")
+    cluster.sql("CREATE TABLE t (k BIGINT)")
+    old = cluster.nodes["coordinator-0"]["port"]
+    nft("add table inet t; add chain inet t cuts { type filter hook output priority 0; }")
+    nft(f"add rule inet t cuts meta skgid 1000 tcp dport {old} drop")
+    own = [word for word in command_of(cluster, "coordinator-0") if not word.startswith(("--data-", "--catalog-dir"))]
+    own += [f"--data-dir={cluster.folder}/new", f"--catalog-dir={cluster.folder}/new/catalog", "--name=coordinator-new"]
+    with contextlib.ExitStack() as afterwards:
+        for worker in ("worker-0", "worker-1"):
+            command = [*command_of(cluster, worker), f"--join=127.0.0.2:{old}"]
+            cluster.kill(worker)
+            afterwards.callback(afterwards.enter_context(subprocess.Popen(command)).kill)
+        eventually(lambda: count(cluster, cluster.urls[0]) == 0)
+        command = with_moved(own, "--listen", "--clients")
+        new = subprocess.run(command, group=1000, capture_output=True, text=True, timeout=30)
+        assert "coordinator-0 is serving" in new.stderr
+        cluster.sql("INSERT INTO t VALUES (1)")
+        assert count(cluster, cluster.urls[0]) == 1
 
 
 def test_SG06_an_empty_table_is_not_exported_on_no_workers_word(cluster):

@@ -11,7 +11,7 @@ from test_remnants import StillOpen
 
 
 @OPEN
-def test_W02_a_trusted_catalog_does_not_give_up_a_load_whose_witnesses_are_only_paused(up):
+def test_W02_a_trusted_catalog_does_not_give_up_a_load_whose_witnesses_are_only_paused(up, end):
     cluster = up()
     cluster.load("t", ids(0, 1000))
     eventually(lambda: not status(cluster)["tables"][0]["short_of_copies"])
@@ -24,8 +24,15 @@ def test_W02_a_trusted_catalog_does_not_give_up_a_load_whose_witnesses_are_only_
     cluster.resume("worker-0")
     change_node(cluster, "coordinator-0", flags=["--trust-catalog"])
     cluster.start("coordinator-0")
-    if verdict(cluster, "worker-1") == 1000:
-        raise StillOpen
+    assert verdict(cluster, "only worker-1, worker-2 may know") is None
+    if end == "resumed":
+        cluster.resume("worker-2")
+        assert eventually(lambda: count_or_none(cluster)) == 1005
+    else:
+        cluster.kill("coordinator-0")
+        change_node(cluster, "coordinator-0", flags=["--trust-catalog", "--lost-workers=worker-1,worker-2"])
+        cluster.start("coordinator-0")
+        assert eventually(lambda: count_or_none(cluster)) == 1000
 
 
 @pytest.mark.xfail(strict=False, raises=StillOpen, reason="it races; see docs/known-issues.md")

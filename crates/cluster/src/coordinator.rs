@@ -43,6 +43,8 @@ pub struct CoordinatorOptions {
     pub allow_one_host: bool,
     /// Whether to serve without waiting for the workers, and to give up what they have of another history.
     pub trust_catalog: bool,
+    /// The workers, hosts or zones that it may then give up, though they are silent.
+    pub lost_workers: Vec<String>,
     /// Whether an empty catalog is known to be a new one, and not one that has lost its data.
     pub new_cluster: bool,
     /// The places in object stores that workers may load from.
@@ -83,6 +85,7 @@ impl Coordinator {
             history,
             allow_one_host,
             trust_catalog,
+            lost_workers,
             new_cluster,
             allowed_sources,
             backup_places,
@@ -99,7 +102,7 @@ impl Coordinator {
             backend: backend.clone(),
             signer: signer.clone(),
             settings: *settings,
-            trust_catalog: *trust_catalog,
+            trust_catalog: trust_catalog.then(|| ballpark_metastore::Trust { lost: lost_workers.clone() }),
             new_cluster: *new_cluster,
             away_after: upkeep.away_after,
         };

@@ -18,4 +18,4 @@ pub use self::liveness::zone_mates;
 pub use self::member::{Member, MemberOptions};
 pub use self::membership::has_joined;
 pub use self::metastore::{Absences, Metastore, MetastoreOptions, patiently};
-pub use self::witness::{UncheckedRead, has_marks};
+pub use self::witness::{Trust, UncheckedRead, has_marks};

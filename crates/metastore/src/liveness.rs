@@ -7,7 +7,7 @@ use ballpark_catalog::{Snapshot, Worker};
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::disk::PROBE_EVERY;
 use ballpark_node::health::{AskHealth, Health, not_at_its_address};
-use ballpark_transport::Request;
+use ballpark_transport::{Peers, Request};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -36,16 +36,25 @@ impl Metastore {
         address: &str,
         request: &R,
     ) -> Result<R::Reply> {
-        let silence = async {
-            while !self.peers.is_silent(address) {
-                sleep(LOOK_EVERY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = silence => Err(Error::transient(Code::Unreachable, format!("{name} does not answer"))),
-            reply = self.peers.call(address, request) => reply,
+        call_unless_silent(&self.peers, name, address, request).await
+    }
+}
+
+pub(crate) async fn call_unless_silent<R: Request>(
+    peers: &Peers,
+    name: &str,
+    address: &str,
+    request: &R,
+) -> Result<R::Reply> {
+    let silence = async {
+        while !peers.is_silent(address) {
+            sleep(LOOK_EVERY).await;
         }
+    };
+    tokio::select! {
+        biased;
+        () = silence => Err(Error::transient(Code::Unreachable, format!("{name} does not answer"))),
+        reply = peers.call(address, request) => reply,
     }
 }
 

@@ -40,6 +40,7 @@ pub struct Member {
     pub(crate) unless_retired: bool,
     pub(crate) mirror: Mirror,
     pub(crate) marks: witness::MarksFile,
+    pub(crate) contact: witness::Contact,
     pub(crate) clock: KeptClock,
 }
 
@@ -51,6 +52,7 @@ impl Member {
             cluster: membership::remembered_cluster(&dir)?.map(OnceLock::from).unwrap_or_default(),
             mirror: Mirror::new(dir.join("catalog")),
             marks: witness::MarksFile::open(&dir),
+            contact: witness::Contact::default(),
             clock: KeptClock::open(&dir),
             name,
             host,

@@ -27,8 +27,8 @@ pub struct MetastoreOptions {
     pub backend: Backend,
     pub signer: Signer,
     pub settings: Settings,
-    /// Whether to serve without waiting for the workers, and to give up what they have of another history.
-    pub trust_catalog: bool,
+    /// Present if it is to serve without the workers that are lost, and to give up what others have of another history.
+    pub trust_catalog: Option<witness::Trust>,
     /// Whether an empty catalog is known to be a new one, and not one that has lost its data.
     pub new_cluster: bool,
     /// A worker that has been silent for so long is *away*: its copies no longer count, and another may take its name.

@@ -74,9 +74,12 @@ pub struct CoordinatorCommand {
     // Gains service while too many workers are down to confirm the catalog (the wait saved was not measured).
     // Off because a catalog that was rolled back would answer without some loads. Turn it on for one start,
     // when those workers are gone for good. See journal/bugs/d14-answering-in-doubt.md.
-    /// Serve without waiting for the workers. If the catalog is older than it was, loads may be lost
+    /// Serve without the workers that are not running. If the catalog is older than it was, loads may be lost
     #[arg(long, env = "BALLPARK_TRUST_CATALOG")]
     trust_catalog: bool,
+    /// With --trust-catalog, give up these too, though their hosts do not answer: names of workers, hosts or zones
+    #[arg(long, env = "BALLPARK_LOST_WORKERS", value_delimiter = ',', requires = "trust_catalog")]
+    lost_workers: Vec<String>,
     // Lets an empty catalog serve, which has no gain to measure. Off because a lost catalog looks just the
     // same, and would answer without the old rows. Turn it on once, to found a cluster. See
     // journal/bugs/d10-founding-with-every-old-disk-down.md.
@@ -224,6 +227,7 @@ impl CoordinatorCommand {
             history: Duration::from_secs(self.history_seconds.unwrap_or(900).unsigned_abs()),
             allow_one_host: self.allow_one_host,
             trust_catalog: self.trust_catalog,
+            lost_workers: self.lost_workers.clone(),
             new_cluster: self.new_cluster,
             allowed_sources: Places::new(&self.allow_source)?,
             backup_places: Places::new(&self.allow_backup)?,

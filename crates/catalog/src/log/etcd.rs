@@ -66,6 +66,8 @@ const LONGEST_HEDGE: Duration = Duration::from_millis(250);
 const ELECTION_ENDS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(2);
 /// Members' answers also differ when an append falls between them. All are asked again after this, and then ever later.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
+/// After a cut, a connection is stuck until TCP's next retransmission, which may be as far off as the cut was long.
+const DIAL_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// Long enough for several elections.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
@@ -113,10 +115,22 @@ struct Packed {
     chunks: Option<(String, u64)>,
 }
 
+/// The client of one member.
+struct Member(Mutex<Client>);
+
+impl Member {
+    fn keys(&self) -> KvClient {
+        self.0.lock().kv_client().max_decoding_message_size(2 * PAGE * CHUNK_BYTES)
+    }
+
+    fn status(&self) -> MaintenanceClient {
+        self.0.lock().maintenance_client()
+    }
+}
+
 pub struct Etcd {
-    members: Vec<KvClient>,
-    /// The same members, for asking how they are.
-    statuses: Vec<MaintenanceClient>,
+    access: EtcdAccess,
+    members: Vec<Member>,
     /// The order in which members are asked. Those whose answers counted last come first.
     favourites: Mutex<Vec<usize>>,
     /// The last record that was offered. One is enough, since a coordinator's commits take turns.
@@ -125,16 +139,14 @@ pub struct Etcd {
 
 impl Etcd {
     pub async fn connect(access: &EtcdAccess) -> Result<Self> {
-        let (mut members, mut statuses) = (Vec::new(), Vec::new());
+        let mut members = Vec::new();
         for member in &access.members {
-            let client = access.client(member).await?;
-            statuses.push(client.maintenance_client());
-            members.push(client.kv_client().max_decoding_message_size(2 * PAGE * CHUNK_BYTES));
+            members.push(Member(access.client(member).await?.into()));
         }
         Ok(Self {
             favourites: Mutex::new((0..members.len()).collect()),
             members,
-            statuses,
+            access: access.clone(),
             offered: Mutex::default(),
         })
     }
@@ -151,14 +163,20 @@ impl Etcd {
         let (mut next_at, mut at_once) = (began, 1 + usize::from(needs_two));
         let (mut attempts, mut answers) = (FuturesUnordered::new(), Vec::new());
         let mut trouble = "too few members answered".to_string();
-        let (mut sent, mut is_full) = (0, false);
+        let (mut sent, mut is_full, mut has_dialled) = (0, false, false);
         while began.elapsed() < GIVE_UP_AFTER {
+            if began.elapsed() > DIAL_AGAIN_AFTER && !std::mem::replace(&mut has_dialled, true) {
+                for at in order.iter().copied().filter(|at| answers.iter().all(|(member, _)| member != at)) {
+                    let client = self.access.client(&self.access.members[at]).await?;
+                    *self.members[at].0.lock() = client;
+                }
+            }
             if Instant::now() >= next_at {
                 if needs_two && ELECTION_ENDS.contains(&began.elapsed()) {
                     at_once = order.len();
                 }
                 for &member in order.iter().cycle().skip(sent).take(at_once) {
-                    let (mut client, transaction) = (self.members[member].clone(), transaction.clone());
+                    let (mut client, transaction) = (self.members[member].keys(), transaction.clone());
                     attempts.push(async move { (member, client.txn(transaction).await) });
                 }
                 (next_at, patience) = (Instant::now() + patience, LONGEST_HEDGE.min(patience * 2));
@@ -253,7 +271,7 @@ impl Etcd {
     /// Frees the room of all that has been deleted, this transaction's too. A compaction that fails is made up for by the next.
     async fn send_and_compact(&self, transaction: Txn) -> Result<()> {
         let revision = self.send(transaction).await?.header().map_or(0, |header| header.revision());
-        let mut member = self.members[self.favourites.lock()[0]].clone();
+        let mut member = self.members[self.favourites.lock()[0]].keys();
         _ = timeout(GIVE_UP_AFTER, member.compact(revision, Some(CompactionOptions::new().with_physical())))
             .await;
         Ok(())
@@ -411,19 +429,19 @@ impl Log for Etcd {
     }
 
     async fn size(&self, within: Duration) -> Option<LogSize> {
-        let ask = async |member: &MaintenanceClient| {
-            let status = timeout(within, member.clone().status()).await.ok()?.ok()?;
+        let ask = async |mut member: MaintenanceClient| {
+            let status = timeout(within, member.status()).await.ok()?.ok()?;
             let quota_bytes = u64::try_from(status.db_size_quota()).ok().filter(|&quota| quota > 0);
             Some(LogSize { bytes: status.raft_used_db_size().unsigned_abs(), quota_bytes })
         };
-        let answers: FuturesUnordered<_> = self.statuses.iter().map(ask).collect();
+        let answers: FuturesUnordered<_> = self.members.iter().map(Member::status).map(ask).collect();
         let most = answers.filter_map(std::future::ready).take(self.members.len() / 2 + 1);
         most.collect::<Vec<_>>().await.into_iter().max_by_key(|size| size.bytes)
     }
 
     async fn is_in_sight(&self, within: Duration) -> bool {
         let answers = self.members.iter().map(async |member| {
-            let mut member = member.clone();
+            let mut member = member.keys();
             let local = member.get(END, Some(GetOptions::new().with_serializable()));
             matches!(timeout(within, local).await, Ok(Ok(_)))
         });
@@ -431,27 +449,28 @@ impl Log for Etcd {
     }
 
     async fn has_no_leader(&self, within: Duration) -> bool {
-        let has_none = async |member: &MaintenanceClient| {
-            let mut member = member.clone();
-            matches!(timeout(within, member.status()).await, Ok(Ok(its)) if its.leader() == 0)
-        };
-        let answers: FuturesUnordered<_> = self.statuses.iter().map(has_none).collect();
+        let has_none = async |mut member: MaintenanceClient| matches!(timeout(within, member.status()).await, Ok(Ok(its)) if its.leader() == 0);
+        let answers: FuturesUnordered<_> = self.members.iter().map(Member::status).map(has_none).collect();
         let most = self.members.len() / 2 + 1;
         answers.filter(|&has_none| std::future::ready(has_none)).take(most).count().await == most
     }
 
     async fn has_a_silent_leader(&self, within: Duration) -> bool {
-        let ask = async |member: &MaintenanceClient| {
-            let status = timeout(within, member.clone().status()).await.ok()?.ok()?;
-            Some((member.clone(), status.header()?.member_id(), status.leader()))
+        let ask = async |mut member: MaintenanceClient| {
+            let status = timeout(within, member.status()).await.ok()?.ok()?;
+            Some((member, status.header()?.member_id(), status.leader()))
         };
-        let (heard, ()) = tokio::join!(join_all(self.statuses.iter().map(ask)), tokio::time::sleep(within));
+        let (heard, ()) = tokio::join!(
+            join_all(self.members.iter().map(Member::status).map(ask)),
+            tokio::time::sleep(within)
+        );
         let heard = Vec::from_iter(heard.into_iter().flatten());
-        if heard.len() == self.statuses.len() {
+        if heard.len() == self.members.len() {
             return false;
         }
         // They may have chosen another meanwhile.
-        let again = join_all(heard.iter().map(|(member, ..)| ask(member))).await.into_iter().flatten();
+        let again =
+            join_all(heard.iter().map(|(member, ..)| ask(member.clone()))).await.into_iter().flatten();
         2 * again.filter(|(.., leader)| heard.iter().all(|(_, id, _)| id != leader)).count()
             > self.members.len()
     }

@@ -9,12 +9,15 @@ use std::sync::Arc;
 use ballpark_storage::{DistinctSketch, SegmentId};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::{Definition, MaskFiles, Provenance, Stored, Table};
 
 /// What a record that has no statistics weighs in a checkpoint, as a share of a segment.
 const LIGHT: f64 = 0.125;
+/// A segment has statistics for each column, and weighs as more than one if they take more than this.
+const USUAL_BYTES: f64 = 8192.0;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Delta {
@@ -182,7 +185,13 @@ impl Delta {
     /// A mask file that several deltas list is counted in each.
     pub fn cost(&self) -> Cost {
         let weight = |was: &Was| {
-            let own = if matches!(was, Was::Other(_) | Was::Gone(_)) { 1.0 } else { LIGHT };
+            let own = match was {
+                Was::Other(stored) | Was::Gone(stored) => {
+                    let bytes = postcard::serialize_with_flavor(&stored.info.columns, Size::default());
+                    (bytes.unwrap_or(0) as f64 / USUAL_BYTES).max(1.0)
+                }
+                _ => LIGHT,
+            };
             own + LIGHT * was.mask().map_or(0, |mask| mask.files().len()) as f64
         };
         let own = LIGHT * (1 + self.files.len()) as f64 + f64::from(self.shape.is_some());

@@ -29,8 +29,8 @@ struct Announce {
     from: Join,
     mirror: Reach,
     marks: Marks,
-    /// Its folder has been put back from a copy.
-    is_copy: bool,
+    /// Its folder has been put back from a copy, or it has been out of contact.
+    may_lack_marks: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,7 +74,7 @@ impl Metastore {
         Ok(())
     }
 
-    async fn heed(&self, Announce { from, mirror, marks, is_copy }: Announce) -> Result<Heeded> {
+    async fn heed(&self, Announce { from, mirror, marks, may_lack_marks }: Announce) -> Result<Heeded> {
         let worker = &from.worker;
         self.require_own(&from)?;
         // One that the catalog lacks may have been retired, and does not come back.
@@ -105,7 +105,7 @@ impl Metastore {
         let is_owed = own != marks
             && own.cluster == self.catalog.cluster()
             && self.bears_out(&own)
-            && (is_copy || self.markers(&snapshot).iter().any(|marker| marker.name == worker.name));
+            && (may_lack_marks || self.markers(&snapshot).iter().any(|marker| marker.name == worker.name));
         let is_successor = |it: &Worker| it.disk != worker.disk && !it.retiring;
         let is_replaced = snapshot.workers.get(&worker.name).is_some_and(is_successor);
         // Its copies would be struck out, and it may be only paused.
@@ -115,7 +115,7 @@ impl Metastore {
             is_misplaced: is_misplaced(&snapshot)
                 || is_replaced && self.is_away(&worker.name).await && successor_holds_nothing(),
             marks: if is_owed { own } else { Marks::default() },
-            are_current: is_copy && is_serving,
+            are_current: may_lack_marks && is_serving,
         })
     }
 }
@@ -129,7 +129,7 @@ impl Member {
             is_joining.store(false, Relaxed);
             self.marks.note_serving();
             joined();
-            self.clock.keep().await;
+            tokio::join!(self.clock.keep(), self.contact.watch());
             Ok(())
         };
         let announcing = coordinators.iter().map(|address| self.announce_to(address, &is_joining));
@@ -150,14 +150,21 @@ impl Member {
                 from: self.introduction(),
                 mirror: mirror.unwrap_or_default(),
                 marks: self.marks.get(),
-                is_copy: self.marks.is_copy(),
+                may_lack_marks: self.marks.is_copy() || !self.contact.is_unbroken(),
             };
+            let asked = Instant::now();
             let heeded = match announce.from.cluster {
-                Some(_) => self.peers.call(coordinator, &announce).await.unwrap_or_default(),
+                Some(_) => {
+                    let reply = self.peers.call(coordinator, &announce).await;
+                    reply.inspect_err(|_| self.contact.note_failure(asked)).unwrap_or_default()
+                }
                 None => Heeded::default(),
             };
             match heeded.are_current {
-                true => self.marks.bring_up_to(heeded.marks),
+                true => {
+                    self.marks.bring_up_to(heeded.marks);
+                    self.contact.note_current(asked);
+                }
                 false => self.marks.raise(heeded.marks),
             }
             self.marks.write().await;

@@ -30,8 +30,10 @@ use tokio::time::{sleep, timeout};
 
 use super::hearing::Hearing;
 use super::marks::{ForgetMarks, Marks, NOTE_WITHIN};
-use super::waits::{at_a_cold_start, lacking, names_of, too_few_heard, without_their_disks, without_workers};
-use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER};
+use super::waits::{
+    at_a_cold_start, lacking, names_of, perhaps_running, too_few_heard, without_their_disks, without_workers,
+};
+use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER, Trust};
 use crate::Metastore;
 use crate::membership::{Join, remember_cluster, remembered_cluster};
 use crate::patiently;
@@ -62,13 +64,13 @@ pub(crate) struct Doubts {
     adding: tokio::sync::RwLock<()>,
     settings: Settings,
     /// The operator vouches for the catalog, against any worker.
-    pub is_trusted: bool,
+    trust: Option<Trust>,
     /// The operator says that there was no earlier cluster.
     is_new: bool,
 }
 
 impl Doubts {
-    pub fn new(dir: &Path, settings: Settings, is_trusted: bool, is_new: bool) -> Result<Self> {
+    pub fn new(dir: &Path, settings: Settings, trust: Option<Trust>, is_new: bool) -> Result<Self> {
         let earlier_cluster = remembered_cluster(dir)?.map(OnceLock::from).unwrap_or_default();
         let (hearing, has_met_a_member, was_overtaken, missed, lost_number, adding) = Default::default();
         Ok(Self {
@@ -80,9 +82,13 @@ impl Doubts {
             lost_number,
             adding,
             settings,
-            is_trusted,
+            trust,
             is_new,
         })
+    }
+
+    pub(super) fn is_trusted(&self) -> bool {
+        self.trust.is_some()
     }
 
     pub(super) fn has_heard(&self, worker: &Worker, has_mirror: bool) -> bool {
@@ -136,14 +142,14 @@ impl Metastore {
             patiently(|| self.catalog.found(self.doubts.settings)).await?;
         }
         patiently(|| self.weigh(self.marks.get())).await?;
-        if self.doubts.is_trusted {
+        if self.doubts.is_trusted() {
             self.ask_unheard().await?;
         }
         self.make_sure().await?;
         self.require_no_other_catalog().await?;
         patiently(|| self.catalog.enrol(&self.name, &self.address)).await?;
         patiently(|| self.skip_lost_numbers()).await?;
-        if self.doubts.is_trusted && !self.bears_out(&self.marks.get()) {
+        if self.doubts.is_trusted() && !self.bears_out(&self.marks.get()) {
             self.marks.forget();
         }
         self.marks.bring_up_to(self.marks.get());
@@ -200,7 +206,7 @@ impl Metastore {
         if self.bears_out(&marks) {
             self.marks.raise(marks);
         } else if let mut missed = self.doubts.missed.lock()
-            && !self.doubts.is_trusted
+            && !self.doubts.is_trusted()
             && !missed.contains(&marks)
         {
             missed.push(marks);
@@ -212,7 +218,7 @@ impl Metastore {
     /// A trusted catalog overrules the worker instead.
     pub(super) async fn weigh_word_of(&self, worker: &Worker, marks: Marks) -> Result<()> {
         self.weigh(marks).await?;
-        if self.doubts.is_trusted && !self.bears_out(&marks) {
+        if self.doubts.is_trusted() && !self.bears_out(&marks) {
             self.order(worker, ForgetMarks).await?;
         }
         Ok(())
@@ -289,19 +295,23 @@ impl Metastore {
             if hearing.len() > heard {
                 (heard, last_arrival) = (hearing.len(), Instant::now());
             }
-            let is_trusted = self.doubts.is_trusted && last_arrival.elapsed() >= TRUST_AFTER;
+            let trust = self.doubts.trust.as_ref().filter(|_| last_arrival.elapsed() >= TRUST_AFTER);
             let read = self.catalog.unconfirmed().await;
             let why = match read.map(|_| self.doubts.adding.try_write().map(|_| self.catalog.known())) {
                 Ok(Err(_)) => {
                     Error::transient(Code::CatalogUnavailable, "the catalog is catching up; try again")
                 }
-                Ok(Ok(snapshot)) if is_trusted && snapshot.version > 0 => {
+                Ok(Ok(snapshot)) if let Some(trust) = trust.filter(|_| snapshot.version > 0) => {
                     // A worker that shows signs of life is waited for, however long it takes to read its mirror.
                     self.ask_unheard().await?;
-                    if self.doubts.hearing.lock().len() == heard {
+                    let awaited = trust.awaited(hearing.unheard(&snapshot)).await;
+                    if self.doubts.hearing.lock().len() != heard {
+                        continue;
+                    }
+                    if awaited.is_empty() {
                         return Ok(());
                     }
-                    continue;
+                    perhaps_running(&awaited)
                 }
                 Ok(Ok(snapshot)) if snapshot.workers.is_empty() => {
                     if self.doubts.is_new && self.missed().is_none() {
@@ -525,7 +535,7 @@ impl Metastore {
     }
 
     fn may_give_way(&self) -> bool {
-        !self.doubts.is_trusted && !self.has_caught_up()
+        !self.doubts.is_trusted() && !self.has_caught_up()
     }
 
     async fn give_way_to(&self, worker: &Worker) -> Result<()> {

@@ -10,6 +10,7 @@
 //! Even then it gives the other workers a moment. A worker's disk may be as old as the catalog's, as when they share
 //! it. A rollback of a whole file system cannot be seen if every node that has noted otherwise in its `marks` is as old, or down.
 //! So at a *cold start*, when no witness that answers has outlived such a rollback, a quorum is not enough: every witness is awaited.
+//! One that has outlived it, but was out of `contact`, vouches only for its own disk.
 //!
 //! One that comes on an empty disk cannot tell what it had, and is done without, or no disk could be replaced. But a log that
 //! has lost entries is not believed if most of the witnesses' disks are gone too, or are copies.
@@ -34,6 +35,8 @@ pub(super) struct Word {
     pub is_copy: bool,
     /// It has been running since the cluster last served, so it knows more than a disk that was rolled back.
     pub has_served: bool,
+    /// It has been neither paused nor cut off since a coordinator last told it how far the log goes.
+    pub has_kept_contact: bool,
 }
 
 #[derive(Clone, Default)]
@@ -80,10 +83,11 @@ impl Hearing {
 
     /// At a cold start, the witnesses that have not answered. One of them may be the only one to know of a change.
     pub fn awaited_at_a_cold_start<'s>(&self, snapshot: &'s Snapshot) -> Option<Vec<&'s Worker>> {
-        let has_served =
-            |it: &Worker| self.word_of(it).is_some_and(|word| word.has_served && word.disk == it.disk);
+        let served = |it: &Worker| self.word_of(it).filter(|word| word.has_served && word.disk == it.disk);
+        let is_warm = witnesses(snapshot).filter_map(served).any(|word| word.has_kept_contact)
+            || is_read_quorum(snapshot, |it| served(it).is_some(), false);
         let unheard: Vec<_> = witnesses(snapshot).filter(|it| self.word_of(it).is_none()).collect();
-        (!unheard.is_empty() && !witnesses(snapshot).any(has_served)).then_some(unheard)
+        (!unheard.is_empty() && !is_warm).then_some(unheard)
     }
 
     /// The witnesses that have come on new disks or on copies, if most hosts have answered and cannot vouch. Their own may only be
@@ -121,21 +125,23 @@ impl Hearing {
             return Some(Duration::ZERO);
         }
         let usual = usual_witnesses(snapshot);
-        let vouches = |worker: &Worker| self.vouches(worker, &usual);
-        let staying = snapshot.workers.values().filter(|it| !it.retiring);
-        let lacking: HashSet<_> = staying.clone().filter(|it| !vouches(it)).map(|it| &it.host).collect();
-        let heard: HashSet<_> = staying.map(|it| &it.host).filter(|host| !lacking.contains(host)).collect();
-        let has_read_quorum = |set: &ReplicaSet| match set {
-            ReplicaSet::AllHosts => {
-                lacking.len() < set.write_quorum(snapshot) && (heard.len() > 1 || !has_lost_entries)
-            }
-            ReplicaSet::Members(members) => {
-                let lacking = members.iter().filter(|name| !snapshot.workers.get(*name).is_some_and(vouches));
-                lacking.count() < set.write_quorum(snapshot)
-            }
-        };
-        snapshot.replicas.sets().all(has_read_quorum).then_some(PATIENCE)
+        is_read_quorum(snapshot, |worker| self.vouches(worker, &usual), has_lost_entries).then_some(PATIENCE)
     }
+}
+
+fn is_read_quorum(snapshot: &Snapshot, vouches: impl Fn(&Worker) -> bool, has_lost_entries: bool) -> bool {
+    let staying = snapshot.workers.values().filter(|it| !it.retiring);
+    let lacking: HashSet<_> = staying.clone().filter(|it| !vouches(it)).map(|it| &it.host).collect();
+    let heard: HashSet<_> = staying.map(|it| &it.host).filter(|host| !lacking.contains(host)).collect();
+    snapshot.replicas.sets().all(|set| match set {
+        ReplicaSet::AllHosts => {
+            lacking.len() < set.write_quorum(snapshot) && (heard.len() > 1 || !has_lost_entries)
+        }
+        ReplicaSet::Members(members) => {
+            let lacking = members.iter().filter(|name| !snapshot.workers.get(*name).is_some_and(&vouches));
+            lacking.count() < set.write_quorum(snapshot)
+        }
+    })
 }
 
 fn witnesses(snapshot: &Snapshot) -> impl Iterator<Item = &Worker> + Clone {
@@ -168,7 +174,13 @@ mod tests {
     }
 
     fn heard(worker: &Worker, has_mirror: bool) -> Word {
-        Word { disk: worker.disk.clone(), has_mirror, is_copy: false, has_served: true }
+        Word {
+            disk: worker.disk.clone(),
+            has_mirror,
+            is_copy: false,
+            has_served: true,
+            has_kept_contact: true,
+        }
     }
 
     fn propose(snapshot: &Snapshot, members: Range<u32>) -> Snapshot {
@@ -192,7 +204,7 @@ mod tests {
         worker.name.parse().unwrap()
     }
 
-    fn is_read_quorum(snapshot: &Snapshot, answers: impl Fn(&Worker) -> bool) -> bool {
+    fn hears_a_quorum(snapshot: &Snapshot, answers: impl Fn(&Worker) -> bool) -> bool {
         let mut hearing = Hearing::default();
         for worker in snapshot.workers.values().filter(|it| answers(it)) {
             hearing.note(0, worker, heard(worker, true));
@@ -205,7 +217,7 @@ mod tests {
         let snapshot = adopt(&propose(&cluster(400), 0..7));
         for (up, is_quorum) in [(0..4, true), (3..7, true), (4..400, false)] {
             let is_up = |worker: &Worker| up.contains(&number(worker));
-            assert_eq!(is_read_quorum(&snapshot, is_up), is_quorum);
+            assert_eq!(hears_a_quorum(&snapshot, is_up), is_quorum);
             assert_eq!(quorum::witnesses(&snapshot, is_up).is_some(), is_quorum);
         }
     }
@@ -222,7 +234,7 @@ mod tests {
             let ahead = if reader.replicas.proposal.is_some() { 2 } else { 1 };
             for (writer, up) in itertools::iproduct!(log[at..].iter().take(1 + ahead), 0..1u32 << 10) {
                 if let Some(written) = quorum::witnesses(writer, |worker| up >> number(worker) & 1 == 1) {
-                    assert!(!is_read_quorum(reader, |worker| !written.contains(&worker)), "{at}: {up:b}");
+                    assert!(!hears_a_quorum(reader, |worker| !written.contains(&worker)), "{at}: {up:b}");
                 }
             }
         }

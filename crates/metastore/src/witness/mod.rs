@@ -36,12 +36,14 @@
 //! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
 //! - `hearing`: when enough workers have answered for that, and `waits`: what it says until then.
 //! - `handover`: how earlier workers learn of those who join, and `recall`: how a reader learns that its catalog is outdated.
-//! - `marks`: what other nodes note of the log, in case a witness is rolled back with it.
+//! - `marks`: what other nodes note of the log, in case a witness is rolled back with it, and `contact`: whether one may have missed that.
+//! - `trust`: whom a coordinator still waits for when the operator vouches for the catalog.
 //! - `neighbours`: whether the mirrors have room for a change, and how coordinators give each other a turn.
 //! - `succession`: how a coordinator that has been replaced finds out.
 //! - `announce`: how workers make themselves known to a catalog that has forgotten them.
 
 mod announce;
+mod contact;
 mod doubt;
 mod handover;
 mod hearing;
@@ -52,6 +54,7 @@ mod quorum;
 mod recall;
 mod reconfigure;
 mod succession;
+mod trust;
 mod waits;
 
 use std::collections::HashMap;
@@ -67,6 +70,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::contact::Contact;
 pub(crate) use self::doubt::Doubts;
 use self::hearing::Word;
 use self::marks::Marks;
@@ -74,6 +78,7 @@ pub(crate) use self::marks::MarksFile;
 pub use self::marks::has_marks;
 pub use self::recall::UncheckedRead;
 pub(crate) use self::reconfigure::Outages;
+pub use self::trust::Trust;
 use crate::{Member, Metastore};
 use ballpark_node::disk::ENDS_WITHIN;
 use ballpark_node::health::not_at_its_address;
@@ -140,13 +145,14 @@ fn usual_witnesses(snapshot: &Snapshot) -> Vec<&Worker> {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<Member>) -> Router {
-    marks::routes(neighbours::worker_routes(router, node), node)
+    marks::routes(neighbours::worker_routes(succession::worker_routes(router, node), node), node)
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
             let (after, disk) = (request.if_for(&node)?.after, node.disk_id.clone());
             let (is_copy, has_served, marks) =
                 (node.marks.is_copy(), node.marks.has_served(), node.marks.get());
+            let has_kept_contact = node.contact.is_unbroken();
             let excerpt = node.on_mirror(move |node| async move { node.mirror.excerpt(after).await }).await?;
-            let word = Word { disk, has_mirror: excerpt.end() > 0, is_copy, has_served };
+            let word = Word { disk, has_mirror: excerpt.end() > 0, is_copy, has_served, has_kept_contact };
             Ok((excerpt, word, marks))
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
@@ -250,7 +256,7 @@ impl Metastore {
         if error.code != Code::CatalogForked {
             return Err(error);
         }
-        if self.doubts.is_trusted {
+        if self.doubts.is_trusted() {
             tracing::warn!(worker = worker.name, "giving up changes that the catalog lacks");
             return self.order(worker, DiscardMirror).await;
         }

@@ -97,6 +97,14 @@ impl Metastore {
             .map_err(|_| Error::transient(Code::CatalogUnavailable, message))?
     }
 
+    /// For a listing. A coordinator with an embedded catalog may have been replaced, and only a worker could tell it.
+    pub async fn require_not_replaced(&self, asked: Instant) -> Result<()> {
+        if self.unchecked_read(asked).is_some() && self.catalog.folder().await.is_some() {
+            return self.require_checked_read(asked).await;
+        }
+        Ok(())
+    }
+
     /// Returns once a worker has. Fails if the log then turns out to have lacked something.
     pub async fn check_read(&self, read: UncheckedRead) -> Result<()> {
         while self.unchecked_read(read.asked).is_some() {

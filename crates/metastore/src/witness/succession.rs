@@ -4,15 +4,21 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::Snapshot;
+use ballpark_catalog::{LAPSE, Snapshot};
 use ballpark_error::{Code, Error, Result};
 use ballpark_storage::Birth;
 use ballpark_transport::{Request, Router};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::Metastore;
+use super::ToWorker;
+use crate::liveness::call_unless_silent;
+use crate::{Member, Metastore};
 use ballpark_node::with;
+
+/// Two coordinators may reach the workers and not each other. So this many workers ask too.
+const GO_BETWEENS: usize = 3;
 
 /// Asks which folder a coordinator's embedded catalog is, if it serves this cluster from one.
 #[derive(Serialize, Deserialize)]
@@ -22,7 +28,28 @@ struct AskCatalogFolder {
 
 impl Request for AskCatalogFolder {
     const METHOD: &'static str = "ask_catalog_folder";
+    const WORKERS_MAY_ASK: bool = true;
     type Reply = Option<Birth>;
+}
+
+/// Has a worker put that question to a coordinator.
+#[derive(Serialize, Deserialize)]
+struct PassOn {
+    name: String,
+    address: String,
+}
+
+impl Request for ToWorker<PassOn> {
+    const METHOD: &'static str = "pass_on_ask_catalog_folder";
+    type Reply = Option<Birth>;
+}
+
+pub(super) fn worker_routes(router: Router, node: &Arc<Member>) -> Router {
+    router.call(with(node, |node, request: ToWorker<PassOn>| async move {
+        let question = AskCatalogFolder { cluster: request.cluster };
+        let PassOn { name, address } = request.if_for(&node)?;
+        call_unless_silent(&node.peers, &name, &address, &question).await
+    }))
 }
 
 pub(super) fn routes(router: Router, metastore: &Arc<Metastore>) -> Router {
@@ -80,11 +107,21 @@ impl Metastore {
     }
 
     async fn require_same_folder(&self, name: &str, address: &str, own: Birth) -> Result<()> {
-        match self
-            .call_unless_silent(name, address, &AskCatalogFolder { cluster: self.catalog.cluster() })
-            .await
-        {
-            Ok(Some(its)) if its != own => {
+        let (snapshot, question) =
+            (self.catalog.known(), AskCatalogFolder { cluster: self.catalog.cluster() });
+        let folder = match self.call_unless_silent(name, address, &question).await {
+            Ok(folder) => folder,
+            Err(_) => {
+                let pass_on = |worker| {
+                    timeout(LAPSE, self.order(worker, PassOn { name: name.into(), address: address.into() }))
+                };
+                let asking =
+                    Vec::from_iter(self.markers(&snapshot).into_iter().take(GO_BETWEENS).map(pass_on));
+                join_all(asking).await.into_iter().find_map(|reply| reply.ok()?.ok()?)
+            }
+        };
+        match folder {
+            Some(its) if its != own => {
                 let advice = "use that one, or give both the same --catalog-dir, or stop it first";
                 let message =
                     format!("{name} is serving at {address} from another embedded catalog; {advice}");

@@ -46,9 +46,17 @@ pub(super) fn too_few_heard(awaited: &[&Worker]) -> Error {
 
 pub(super) fn at_a_cold_start(awaited: &[&Worker]) -> Error {
     let error = too_few_heard(awaited);
-    let why =
-        "every witness that answers has been restarted, and could not tell if its disk had been rolled back";
+    let why = "every witness that answers has been restarted or out of reach, and could not tell if disks had been rolled back";
     Error { message: format!("{}. A quorum is not enough at a cold start: {why}", error.message), ..error }
+}
+
+pub(super) fn perhaps_running(awaited: &[&Worker]) -> Error {
+    let message = format!(
+        "--trust-catalog would give up what only {} may know, but they may be only paused or cut off; bring them back, or if \
+         they are gone for good, also give their names, hosts or zones in --lost-workers",
+        names_of(awaited)
+    );
+    Error::transient(Code::CatalogUnavailable, message)
 }
 
 pub(super) fn without_their_disks(awaited: &[&Worker]) -> Error {

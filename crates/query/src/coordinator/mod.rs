@@ -310,6 +310,9 @@ impl QueryEngine {
                 Ok(outcome) => Query::Answered(outcome?),
                 Err(_) => Query::Defines(defining),
             },
+            Query::Answered(rows) => {
+                self.require_not_replaced(began).await.map(|()| Query::Answered(rows))?
+            }
             other => other,
         };
 
