@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import time
 
 import pytest
 from harness import Refused, eventually
@@ -180,8 +179,6 @@ def test_W09_a_witness_that_slept_through_a_load_and_a_rollback_does_not_vouch(u
     for name in ("coordinator-0", "worker-0", "worker-1"):
         cluster.kill(name)
     put_back()
-    # A worker notices a pause of over 1.2 s.
-    time.sleep(1.3)
     cluster.resume("worker-2")
     for name in ("coordinator-0", "worker-0"):
         cluster.start(name)

@@ -6,11 +6,11 @@ import pytest
 from harness import Refused, eventually
 from test_catalog import WORKERS, change_node, mirror, newest, sleep_through, start_on_trust
 from test_cold_starts import OPEN, snapshot, verdict
-from test_durability import count, ids, status
+from test_durability import count, count_or_none, ids, status
 from test_remnants import StillOpen
 
 
-@OPEN
+@pytest.mark.parametrize("end", ["resumed", "named"])
 def test_W02_a_trusted_catalog_does_not_give_up_a_load_whose_witnesses_are_only_paused(up, end):
     cluster = up()
     cluster.load("t", ids(0, 1000))

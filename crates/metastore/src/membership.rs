@@ -107,7 +107,7 @@ impl Metastore {
         // A catalog that is taken on trust may be older than the worker.
         if unless_retired
             && join.cluster.is_some()
-            && !self.doubts.is_trusted
+            && !self.doubts.is_trusted()
             && !self.catalog.latest().await?.workers.contains_key(&join.worker.name)
             && last.is_none_or(|last| self.log_has(last.version, last.fingerprint))
         {

@@ -5,9 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::LAPSE;
 use parking_lot::Mutex;
 use tokio::time::sleep;
+
+use super::marks::NOTE_WITHIN;
 
 const TICK_EVERY: Duration = Duration::from_millis(100);
 
@@ -36,7 +37,7 @@ impl Contact {
 
     pub fn is_unbroken(&self) -> bool {
         let (mut state, now) = (self.0.lock(), Instant::now());
-        if now - std::mem::replace(&mut state.last_tick, now) > LAPSE {
+        if now - std::mem::replace(&mut state.last_tick, now) > NOTE_WITHIN {
             state.broken = Some(now);
         }
         state.broken.is_none()
@@ -44,7 +45,7 @@ impl Contact {
 
     /// A request to a coordinator has failed. A prompt failure is a refusal by its host, which is then in reach.
     pub fn note_failure(&self, asked: Instant) {
-        if asked.elapsed() > LAPSE {
+        if asked.elapsed() > NOTE_WITHIN {
             self.0.lock().broken = Some(Instant::now());
         }
     }

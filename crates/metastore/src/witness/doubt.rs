@@ -87,7 +87,7 @@ impl Doubts {
         })
     }
 
-    pub(super) fn is_trusted(&self) -> bool {
+    pub fn is_trusted(&self) -> bool {
         self.trust.is_some()
     }
 
