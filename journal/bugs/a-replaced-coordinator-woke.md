@@ -42,3 +42,17 @@ The mirrors take only one of the two histories, so the other coordinator refuses
 
 A model tester of that wait found that no query ended with workers over 0.2 s away, since each repeat dropped the late replies. It now waits for the first (test_far_workers.py).
 The export of an empty table asked no worker, and is now refused after 3 s without one (`test_SG06_*`).
+
+## FD11 and RF05 again: listings, and two that do not reach each other
+
+**Found by.** This journal. A model tester of the operator's tools saw the fork in two runs of two.
+
+**Fix.** With an embedded catalog, a listing now needs a worker's word as a count does, and is refused after 3 s without one. A coordinator that starts, and cannot reach another that its log lists,
+has three workers ask that one for its folder. So the second does not start while the first serves any of them.
+
+**Test.** `test_FD11_one_that_reaches_no_worker_*`, and `test_RF05_a_replacement_that_reaches_only_the_workers_*`.
+
+**Cost.** No `SHOW` or `DESCRIBE` on an embedded catalog while every worker is down. A start takes up to 1.2 s more beside a paused coordinator.
+
+**What is left.** The old one still answers with workers that are cut off with it, since a lease would break the third promise. `pg_catalog` and the console's list ask no worker, since drivers read the first to connect.
+A replacement could instead wait until every worker has been told of it, or is named as lost. That was not built.

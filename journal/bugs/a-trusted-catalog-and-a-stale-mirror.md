@@ -15,4 +15,14 @@ a load. With every worker up, the count was 1,000 for 1,005.
 
 **Who tried to break it.** A second engineer, who did not write it, gave the flag to two coordinators at once, on a catalog that was old and not empty, with one stale witness among four workers. Both had the load.
 
-**Why the rest stays (W02).** The flag is the operator's word that the silent workers are gone for good. One that is paused or cut off sends exactly what a dead one does, which is nothing. To wait for it would leave no way to go on after a real loss.
+## W02: workers that were only paused or cut off
+
+**Cause.** The flag was taken as the operator's word that every silent worker was gone for good, though it never said which those were.
+
+**Fix** (`witness/trust`). It gives up only the workers whose addresses refuse a connection, and those that `--lost-workers` names, by themselves or by their hosts or zones. The refusal says whom it waits for.
+
+To have every lost worker named was weighed. It would also save a worker that has a sound disk and has not been started. But that is the very case for which the flag has been documented, and every runbook would break.
+
+**Test.** `test_W02_*`, which now goes on both ways: a worker wakes and the load is there, or both are named and it is given up.
+
+**Cost.** After the loss of whole machines, the operator must name them. A firewall that rejects looks like a worker that is stopped.

@@ -31,3 +31,18 @@ two cases of `test_D14_any_node_that_was_told_*` stayed down, though a coordinat
 A cluster that has acknowledged nothing yet is exempt from SE02's rule, so that a first worker which fails cannot block it. A rollback that far has no table to answer from.
 
 **Tests.** tests/defects/test_cold_starts.py. The tests that the wait had masked now keep a witness running, and `power.rs` begins with a start that is not trusted.
+
+## W09: a witness that had slept ended the wait
+
+**Cause.** One witness that had kept running made a start warm, since it would have been told of every change. One that was paused or cut off had not been.
+
+**Fix** (`witness/contact`). A worker notes a pause of its own of half a second, or an announcement that goes unanswered for as long, until a coordinator that serves sends it the marks.
+Meanwhile it vouches only for its own disk: the start is warm if the witnesses that have kept running are a read quorum by themselves.
+
+**Test.** `test_W09_*`, with its steps and timing as they were.
+
+**Cost.** Take three hosts. If the coordinator's machine and one worker restart while a second worker stays down, the start now waits for that one, or for `--trust-catalog`. If only the processes were lost, it does not.
+With one worker down and the other two running, nothing changes.
+
+**SE03 again.** The same rule does not reach it, since no process outlives either run above. Waiting beside every new disk is the only rule that does, and it fails
+`test_SE03_a_loss_of_power_that_costs_one_disk_needs_no_operator` by construction. The second run loses both disks that had the load, and the first loses one disk. So the first still wins, and nothing was built.
