@@ -573,6 +573,11 @@ impl History {
             );
             made.revisions.push(Arc::new(revision));
         }
+        if let Change::PassOver { keys } = change
+            && let Some(write) = made.revisions.last_mut().and_then(Arc::get_mut)
+        {
+            write.passed_over = Some(keys.clone());
+        }
         (made.snapshot, made.swap) = (Arc::new(snapshot), swap.or(made.swap.take()));
     }
 

@@ -6,6 +6,7 @@
 //! - `check`: loads that only add rows, and ALTER TABLE.
 //! - `upsert`: ON CONFLICT, and loads that replace or delete rows by their keys. `feed` reads such a load, and `tombstones` keeps
 //!   the versions at which keys were deleted.
+//! - `old_rows`, `newcomers`: what a feed of Debezium's must find under its keys.
 //! - `keyed_write`: the attempts to commit either.
 //! - `merge`: statements whose query has found the rows that they change.
 
@@ -14,6 +15,7 @@ mod existing;
 mod feed;
 mod keyed_write;
 mod merge;
+mod newcomers;
 mod old_rows;
 mod tombstones;
 mod upsert;
@@ -25,6 +27,6 @@ pub(crate) use self::check::{KeyCheck, set_primary_key};
 pub use self::feed::Upsert;
 pub(crate) use self::feed::{Changes, require_room};
 pub use self::merge::Merge;
-pub(crate) use self::tombstones::{has_deleted_row, table_or_new, tombstones_load_id};
+pub(crate) use self::tombstones::{has_deleted_row, tombstones_load_id};
 pub(crate) use self::upsert::{count_upserted, insert_on_conflict, load_changes};
 pub(crate) use self::values::FewKeys;
