@@ -71,3 +71,18 @@ def test_JO14_a_change_that_one_zone_does_not_take_in_30_s_has_an_unknown_outcom
     assert error["code"] == "outcome_unknown" and "only one zone" in error["message"]
     assert cluster.sql("INSERT INTO t VALUES (1)", statement_id="once") == [["inserted 1 row"]]
     assert cluster.sql("SELECT COUNT(*) FROM t") == [[2]]
+
+
+def test_KA01_upserts_that_read_their_own_table_take_effect_one_after_another(up):
+    cluster = up("--workers 2 --coordinators 2 --partitions 1")
+    cluster.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT)")
+    cluster.sql("INSERT INTO t VALUES (0, 0)")
+    raising = "INSERT INTO t SELECT id, n + 1 FROM t WHERE id = 0 ON CONFLICT (id) DO UPDATE SET n = excluded.n"
+    adding = "INSERT INTO t SELECT MAX(id) + 1, 0 FROM t ON CONFLICT DO NOTHING"
+    with ThreadPoolExecutor(4) as pool:
+        for sql in raising, adding:
+            replies = pool.map(lambda url, sql=sql: cluster.sql(sql, url=url), 8 * cluster.urls)
+            assert list(replies) == 16 * [[["inserted 1 row"]]]
+    assert cluster.sql("SELECT COUNT(*), MAX(id), SUM(n) FROM t") == [[17, 16, 16]]
+    assert cluster.sql("INSERT INTO t SELECT * FROM t ON CONFLICT DO NOTHING") == [["inserted 0 rows"]]
+    assert cluster.sql(raising.replace("id = 0", "id = -1")) == [["inserted 0 rows"]]

@@ -1,10 +1,14 @@
 //! Running a statement whose changes a query gives, until they land.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use ballpark_catalog::Table;
 use ballpark_error::{Code, Error, Result};
 use ballpark_plan::{MergePlan, Write};
 use ballpark_scheduler::pool::blocking;
 use ballpark_write::amend::{Amendment, Terms};
-use ballpark_write::keys::Merge;
+use ballpark_write::keys::{Merge, upsert_as_read};
 
 use super::run::Run;
 
@@ -18,16 +22,16 @@ impl Run {
         blocking(move || Merge::of(plan, changes)).await
     }
 
-    /// Returns how many rows it has changed.
-    pub(super) async fn merge(
+    /// For a MERGE, or an upsert that reads its own table. Returns how many rows it has changed.
+    pub(super) async fn amend(
         &mut self,
-        plan: &MergePlan,
+        write: &Write,
+        table: &Arc<Table>,
         terms: Terms,
         has_client: impl Fn() -> bool,
     ) -> Result<u64> {
-        let (engine, mut plan, mut is_stale) = (self.engine.clone(), plan.clone(), false);
-        let terms = Terms { bars_earlier_rows: true, ..terms };
-        let mut amendment = Amendment::new(&engine, &plan.table, terms);
+        let (engine, mut write, mut is_stale) = (self.engine.clone(), Cow::Borrowed(write), false);
+        let mut amendment = Amendment::new(&engine, table, terms);
         let outcome = async {
             loop {
                 let basis = amendment.basis().await?;
@@ -38,18 +42,25 @@ impl Run {
                         .map_or(0, |earlier| earlier.rows));
                 }
                 if std::mem::replace(&mut is_stale, true) {
-                    plan = match self.plan_write_again(&basis.snapshot).await? {
-                        Write::Merge(plan) => plan,
-                        _ => {
-                            return Err(Error::user(
-                                Code::TableChanged,
-                                "the table was dropped or altered meanwhile",
-                            ));
-                        }
-                    };
+                    write = Cow::Owned(self.plan_write_again(&basis.snapshot).await?);
                 }
-                let merge = self.changes_of(&plan, &has_client).await?;
-                if let Some(rows) = merge.commit(&mut amendment, self.snapshot.version).await? {
+                let landed = match &*write {
+                    Write::Merge(plan) => {
+                        let merge = self.changes_of(plan, &has_client).await?;
+                        merge.commit(&mut amendment, self.snapshot.version).await?
+                    }
+                    Write::Upsert(plan) => {
+                        let rows = self.select(&plan.rows, &has_client).await?;
+                        upsert_as_read(plan, &rows, &mut amendment).await?
+                    }
+                    _ => {
+                        return Err(Error::user(
+                            Code::TableChanged,
+                            "the table was dropped or altered meanwhile",
+                        ));
+                    }
+                };
+                if let Some(rows) = landed {
                     return Ok(rows);
                 }
                 amendment.note_overtaken()?;

@@ -21,6 +21,7 @@ use ballpark_write::access::{Caller, Quota, Sources, Writer};
 use ballpark_write::amend::Terms;
 use ballpark_write::correct::{Besides, HasClient, correct};
 use ballpark_write::deadline::unless_overdue;
+use ballpark_write::keys::reads_its_table;
 use ballpark_write::load::{LoadRequest, Rows};
 use ballpark_write::transaction::{Draft, Lasting};
 use futures::{StreamExt, stream};
@@ -200,7 +201,15 @@ impl Run {
                 Lasting::Merge(self.changes_of(plan, &**has_client).await?, self.snapshot.version)
             }
             Write::Merge(plan) => {
-                return Ok(outcome_of(write).with(self.merge(plan, terms, &**has_client).await?));
+                let terms = Terms { bars_earlier_rows: true, ..terms };
+                return Ok(
+                    outcome_of(write).with(self.amend(write, &plan.table, terms, &**has_client).await?)
+                );
+            }
+            Write::Upsert(plan) if deferring.is_none() && reads_its_table(plan) => {
+                return Ok(
+                    outcome_of(write).with(self.amend(write, &plan.table, terms, &**has_client).await?)
+                );
             }
             Write::Upsert(plan) => {
                 Lasting::Upsert(plan.clone(), self.select(&plan.rows, &**has_client).await?)

@@ -25,6 +25,22 @@ pub(super) struct Decision {
     pub count: u64,
 }
 
+impl Decision {
+    /// Gives the amendment all but the rows to insert, which it returns.
+    pub fn tell(
+        self,
+        amendment: &mut Amendment,
+        keys: &RecordBatch,
+        existing: &Existing,
+    ) -> Result<RecordBatch> {
+        let leaving = self.leaves.values().set_indices().filter_map(|key| existing.places[key]);
+        amendment.delete(DeletedRows::from_iter(leaving));
+        amendment.rows = self.count;
+        amendment.passed_over = Some(filter_record_batch(keys, &self.passes_over)?);
+        Ok(self.rows)
+    }
+}
+
 /// It is given the wanted columns of the table's rows that have the keys, and their tombstones. It is asked again whenever
 /// another writer has changed those.
 type Decide<'a> = Box<dyn Fn(&Existing, Option<&Existing>) -> Result<Decision> + Send + Sync + 'a>;
@@ -117,12 +133,7 @@ impl<'a> KeyedWrite<'a> {
         if (has_news || has_deletions) && !basis.is_repeat {
             let existing = Existing::found_by(search, self.keys.num_rows(), table, &self.wanted)?;
             let deleted = tombstones.as_ref().map(Tombstones::found).transpose()?.flatten();
-            let Decision { leaves, passes_over, rows, count } = (self.decide)(&existing, deleted.as_ref())?;
-            amendment.delete(DeletedRows::from_iter(
-                leaves.values().set_indices().filter_map(|key| existing.places[key]),
-            ));
-            amendment.rows = count;
-            amendment.passed_over = Some(filter_record_batch(&self.keys, &passes_over)?);
+            let rows = (self.decide)(&existing, deleted.as_ref())?.tell(amendment, &self.keys, &existing)?;
             if rows != self.inserted {
                 amendment.insert(stream::iter([Ok(rows.clone())]).boxed(), &basis).await?;
                 self.inserted = rows;

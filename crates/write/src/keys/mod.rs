@@ -29,4 +29,5 @@ pub(crate) use self::feed::{Changes, require_room};
 pub use self::merge::Merge;
 pub(crate) use self::tombstones::{has_deleted_row, tombstones_load_id};
 pub(crate) use self::upsert::{count_upserted, insert_on_conflict, load_changes};
+pub use self::upsert::{reads_its_table, upsert_as_read};
 pub(crate) use self::values::FewKeys;

@@ -12,6 +12,7 @@ use ballpark_exact::{bytes_to_send, checked_rows};
 use ballpark_plan::UpsertPlan;
 use ballpark_replication::ingest::{Identity, Loaded};
 use ballpark_storage::{conform, primary_key};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 
 use super::existing::Existing;
@@ -21,7 +22,7 @@ use super::tombstones::{Recording, Tombstones, tombstones_load_id};
 use super::values::{keys_of, one_for_each};
 use super::violations::{key_taken, matched_twice};
 use crate::Writes;
-use crate::amend::{Search, Terms};
+use crate::amend::{Amendment, Search, Terms};
 
 /// The rows of an INSERT .. ON CONFLICT, with one for each key.
 struct Proposed<'a> {
@@ -81,6 +82,39 @@ pub(crate) async fn insert_on_conflict(
     let decide = |existing: &Existing, _: Option<&Existing>| proposed.decide(existing);
     let rows = (&proposed.rows, proposed.wanted());
     Ok(KeyedWrite::new(writes, &plan.table, rows, None, terms, Box::new(decide))?.commit(None).await?.rows)
+}
+
+/// Whether its rows may have been worked out from those that they replace.
+pub fn reads_its_table(plan: &UpsertPlan) -> bool {
+    plan.rows.inputs.iter().any(|input| input.table == plan.table.name)
+}
+
+/// [`insert_on_conflict`] for such a statement. Returns `None` if it must be run again, since a row with one of its keys has come,
+/// changed or gone since it was planned.
+pub async fn upsert_as_read(
+    plan: &UpsertPlan,
+    rows: &RecordBatch,
+    amendment: &mut Amendment<'_>,
+) -> Result<Option<u64>> {
+    let (proposed, table, key) = (Proposed::new(plan, rows)?, &plan.table, primary_key(&plan.table.schema));
+    let (keys, wanted) = (proposed.rows.project(&key)?, proposed.wanted());
+    let mut search = Search::by_keys(table, key, &keys, wanted.clone())?;
+    search.look(table, &amendment.delivery().fleet().catalog.known(), amendment.delivery()).await?;
+    let existing = Existing::found_by(&search, keys.num_rows(), table, &wanted)?;
+    let mut unbuilt = Some(proposed.decide(&existing)?);
+    loop {
+        let basis = amendment.basis().await?;
+        if basis.is_repeat || search.catch_up(&basis, amendment).await? {
+            return Ok(None);
+        }
+        if let Some(decision) = unbuilt.take() {
+            let rows = decision.tell(amendment, &keys, &existing)?;
+            amendment.insert(stream::iter([Ok(rows)]).boxed(), &basis).await?;
+        }
+        if let Some(loaded) = amendment.try_commit(&basis, |_, now| search.is_current(now)).await? {
+            return Ok(Some(loaded.rows));
+        }
+    }
 }
 
 /// What [`insert_on_conflict`] would return on the snapshot that it was planned on. Nothing is changed.

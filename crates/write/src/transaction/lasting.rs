@@ -13,7 +13,9 @@ use crate::Writes;
 use crate::access::Writer;
 use crate::amend::{Amendment, Terms, rows_have_changed};
 use crate::correct::{Besides, correct, count_unmatched};
-use crate::keys::{Merge, count_upserted, insert_on_conflict, set_primary_key};
+use crate::keys::{
+    Merge, count_upserted, insert_on_conflict, reads_its_table, set_primary_key, upsert_as_read,
+};
 use crate::load::replace_table;
 
 pub enum Lasting {
@@ -62,6 +64,12 @@ impl Lasting {
                 let terms = Terms { bars_earlier_rows: true, ..terms };
                 let mut amendment = Amendment::new(writes, merge.table(), terms);
                 let outcome = merge.commit(&mut amendment, *read_at).await;
+                amendment.clear_away().await;
+                outcome?.ok_or_else(rows_have_changed)
+            }
+            Self::Upsert(plan, rows) if reads_its_table(plan) => {
+                let mut amendment = Amendment::new(writes, &plan.table, terms);
+                let outcome = upsert_as_read(plan, rows, &mut amendment).await;
                 amendment.clear_away().await;
                 outcome?.ok_or_else(rows_have_changed)
             }
