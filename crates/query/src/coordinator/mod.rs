@@ -311,7 +311,8 @@ impl QueryEngine {
                 Err(_) => Query::Defines(defining),
             },
             Query::Answered(rows) => {
-                self.require_not_replaced(began).await.map(|()| Query::Answered(rows))?
+                self.unless_cut_off(self.require_not_replaced(began), "run this on another").await?;
+                Query::Answered(rows)
             }
             other => other,
         };
