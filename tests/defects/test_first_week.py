@@ -90,7 +90,6 @@ def test_JU03_a_load_does_not_say_that_rows_are_in_a_table_that_lacks_them(up, h
     assert is_there or again.returncode != 0, again.stdout + again.stderr
 
 
-@pytest.mark.xfail(reason="JU04")
 @pytest.mark.parametrize("change", ["update", "insert"])
 def test_JU04_rates_that_fill_a_bids_empty_column_do_not_become_texts(up, change):
     cluster = up(ONE)
@@ -125,7 +124,6 @@ def skewed(cluster):
     return "SELECT lane_id, AVG(revenue) AS rate FROM events GROUP BY 1"
 
 
-@pytest.mark.xfail(reason="JU06")
 def test_JU06_an_estimate_as_csv_says_that_it_lacks_groups(up):
     cluster = up(ONE)
     sql = skewed(cluster)
@@ -134,7 +132,6 @@ def test_JU06_an_estimate_as_csv_says_that_it_lacks_groups(up):
     assert lanes == 20020 or re.search("missing|lack|not been (met|seen)|unseen", done.stderr), (lanes, done.stderr)
 
 
-@pytest.mark.xfail(reason="JU07")
 def test_JU07_the_columns_of_a_csv_do_not_depend_on_where_the_query_stopped(up):
     cluster = up(ONE)
     skewed(cluster)
@@ -146,7 +143,6 @@ def test_JU07_the_columns_of_a_csv_do_not_depend_on_where_the_query_stopped(up):
     assert header("5%") == header("0.0000001%")
 
 
-@pytest.mark.xfail(reason="JU08")
 def test_JU08_the_tutorials_bid_can_be_priced_twice(up, tmp_path):
     cluster = up(ONE)
     cluster.load("events", "SELECT i % 300 AS lane_id, 900 + i % 211 AS revenue FROM range(30000) t(i)")
@@ -158,7 +154,6 @@ def test_JU08_the_tutorials_bid_can_be_priced_twice(up, tmp_path):
     assert cluster.sql("SELECT COUNT(*) FROM private.bid") == [[200]]
 
 
-@pytest.mark.xfail(reason="JU09")
 def test_JU09_the_name_that_an_error_suggests_works(up):
     cluster = up(ONE)
     name = "Bid2027"

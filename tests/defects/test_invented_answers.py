@@ -32,7 +32,6 @@ def load_lanes(cluster, events, quotes, lanes, empty_one_in):
 EXTREMES = "SELECT lane, MIN(days), MAX(days), SUM(n) FROM events JOIN quotes USING (lane) GROUP BY 1"
 
 
-@pytest.mark.xfail(reason="JR01")
 def test_JR01_an_exact_min_of_only_nulls_is_null_after_a_shuffled_join(up):
     cluster = up("--workers 3")
     load_lanes(cluster, 400_000, 300_000, 5000, 250)
@@ -41,7 +40,6 @@ def test_JR01_an_exact_min_of_only_nulls_is_null_after_a_shuffled_join(up):
         cluster.check(EXTREMES, without=SHUFFLED, max_step=0.05, seed=seed)
 
 
-@pytest.mark.xfail(reason="JR01")
 def test_JR01_no_estimate_invents_a_min_in_a_plain_many_to_many_join(up):
     cluster = up("--workers 3")
     load_lanes(cluster, 9_000_000, 8_500_000, 20_000, 4000)
@@ -51,7 +49,6 @@ def test_JR01_no_estimate_invents_a_min_in_a_plain_many_to_many_join(up):
             assert not invented, f"{update['state']}: {invented[0]}"
 
 
-@pytest.mark.xfail(reason="JR02")
 def test_JR02_a_top_n_whose_first_key_ties_waits_for_its_second(up):
     cluster = up("--workers 2 --layout fixed")
     price = f"CASE WHEN lane > 0 THEN 60 + 10 * lane + i % 3 ELSE 114 + {draw(2, 8000, 'i // 14')} * (1 - 2 * (i // 7 % 2)) END"
@@ -68,7 +65,6 @@ def test_JR02_a_top_n_whose_first_key_ties_waits_for_its_second(up):
         harness.assert_covers(sum(0 in {row[0] for row in stop["rows"]} for stop in stops), len(stops))
 
 
-@pytest.mark.xfail(reason="JR03")
 def test_JR03_a_focus_on_groups_that_are_read_whole_does_not_stop_at_the_first_few(up):
     cluster = up("--workers 2 --layout fixed")
     lane = "CASE WHEN i // 4 % 10000 = 17 THEN 417 ELSE i // 4 % 50 END"
@@ -86,7 +82,6 @@ def test_JR03_a_focus_on_groups_that_are_read_whole_does_not_stop_at_the_first_f
         )
 
 
-@pytest.mark.xfail(reason="JR04")
 def test_JR04_a_min_over_groups_that_have_not_been_met_has_no_value(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load(
@@ -103,7 +98,6 @@ def test_JR04_a_min_over_groups_that_have_not_been_met_has_no_value(up):
             assert all(value is None or 0 <= float(value) <= 2e6 for value in shown), update["rows"]
 
 
-@pytest.mark.xfail(reason="JR05")
 def test_JR05_a_quotient_that_may_be_zero_by_zero_has_no_interval_inside_a_bounded_function(up):
     cluster = up("--workers 2 --layout fixed")
     unless_idle = "CASE WHEN i % 1000000 = 77 THEN 0 ELSE {} END".format
@@ -119,7 +113,6 @@ def test_JR05_a_quotient_that_may_be_zero_by_zero_has_no_interval_inside_a_bound
             assert len(missed) <= 5, f"{sql} is {exact}, and {len(missed)} of 20 stops are like {missed[0]}"
 
 
-@pytest.mark.xfail(reason="JR06")
 def test_JR06_a_drill_into_the_groups_that_an_estimate_picked_covers_on_a_dealt_table(up):
     cluster = up("--workers 2 --partitions 4 --layout fixed")
     cluster.load("loads", f"SELECT i AS id, {draw(3, 20000)} AS customer FROM range(3000000) t(i)", "--shard-key id")
@@ -136,7 +129,7 @@ def test_JR06_a_drill_into_the_groups_that_an_estimate_picked_covers_on_a_dealt_
         )
 
 
-@pytest.mark.xfail(reason="JR07")
+@pytest.mark.slow
 def test_JR07_the_unluckiest_groups_of_one_deal_cover_over_new_seeds(up):
     cluster = up("--workers 2 --partitions 4 --layout fixed")
     values = ", ".join(f"{draw(2 + at, 1000)} AS {name}" for at, name in enumerate("wxyz"))
