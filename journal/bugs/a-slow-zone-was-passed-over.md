@@ -13,3 +13,5 @@ That is a step after the quorum, so the proof of the quorums is untouched. Rows 
 
 **Cost.** With two zones, a change is as slow as the fastest worker of the slower one. While all of a zone's disks fail and its workers stay up, no rows can be written.
 Layouts, upkeep and the query history wait as before. So does a change with no rows while that zone's disks are full, since a `DROP` must be able to free them.
+
+**KF02.** A model tester of this fix found that it stopped the query history too. The cluster's own loads now go on in one zone (`test_KF02_*`). A user's load still tries for 20 s before it is refused.

@@ -21,4 +21,6 @@ It is looked up before planning, and again after any failure, since the same sta
 **Test.** tests/defects/test_statement_ids.py, and those of these ids.
 
 **Cost.** About 150 bytes of each coordinator's memory for each statement with an id: while its table lasts for a change of rows, and otherwise for good. A new kind of entry and a part of the checkpoint, in format 19.
-A backup has only the receipts, so in a restored cluster a repeat is planned first, and a `DROP` under an old id runs again.
+
+**KF01.** A model tester of this fix found that a backup had no such records, so a restored cluster ran a `DROP` again. A backup now lists them, in a field that earlier releases ignore (`test_KF01_*`).
+A change of rows has only its receipt there, so in a restored cluster its repeat is planned first.

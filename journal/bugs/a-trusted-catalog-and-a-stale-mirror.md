@@ -19,7 +19,7 @@ a load. With every worker up, the count was 1,000 for 1,005.
 
 **Cause.** The flag was taken as the operator's word that every silent worker was gone for good, though it never said which those were.
 
-**Fix** (`witness/trust`). It gives up only the workers whose addresses refuse a connection, and those that `--lost-workers` names, by themselves or by their hosts or zones. The refusal says whom it waits for.
+**Fix** (`witness/trust`). It gives up only the workers whose addresses refuse a connection or have another process, and those that `--lost-workers` names, by themselves or by their hosts or zones. The refusal says whom it waits for.
 
 To have every lost worker named was weighed. It would also save a worker that has a sound disk and has not been started. But that is the very case for which the flag has been documented, and every runbook would break.
 

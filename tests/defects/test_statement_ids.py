@@ -115,3 +115,23 @@ def test_an_id_outlasts_a_checkpoint_and_a_restart(up):
     cluster.start("coordinator-0")
     assert cluster.sql("DROP TABLE t", statement_id="once") == [["dropped t"]]
     assert cluster.sql("SELECT * FROM t") == [[1]]
+
+
+def test_KF01_ids_come_back_with_a_backup(up, tmp_path):
+    job = [
+        "DROP TABLE IF EXISTS t",
+        "CREATE TABLE t AS SELECT 1 AS n",
+        "CREATE OR REPLACE TABLE t AS SELECT n + 1 AS n FROM t",
+    ]
+
+    def run(cluster):
+        return [cluster.sql(sql, statement_id=str(step)) for step, sql in enumerate(job)]
+
+    cluster = up("--workers 1")
+    replies = run(cluster)
+    cluster.sql("INSERT INTO t VALUES (7)")
+    cluster.run("backup", tmp_path / "backup")
+    restored = up("--workers 1")
+    restored.run("restore", tmp_path / "backup")
+    assert run(restored) == replies
+    assert restored.sql("SELECT n FROM t ORDER BY n") == [[2], [7]]

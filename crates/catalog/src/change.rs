@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccessChange, Alteration, Correction, Forgetting, MaskMerge, NewTombstones, PeopleChange,
     ProjectionChange, Proposal, Provenance, Publication, Reckoning, Refresh, Replacement, ReplicaSet,
-    RestoredReceipt, RestoredTombstones, Retention, Revert, SchemaChange, Snapshot, Stamp, StatementRecord,
-    Stored, Table, TableReplacement, View, Worker, Write,
+    RestoredReceipt, RestoredTombstones, Retention, Revert, SavedStatement, SchemaChange, Snapshot, Stamp,
+    StatementRecord, Stored, Table, TableReplacement, View, Worker, Write,
 };
 
 /// It is encoded by position, so a new kind goes at the end. A part of a [`Self::Together`] is followed by the next part, so no
@@ -206,6 +206,8 @@ pub enum Change {
         #[serde(with = "serde_bytes")]
         keys: Vec<u8>,
     },
+    /// The ids that a backup's statements have used.
+    RestoreStatements(Vec<SavedStatement>),
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -396,6 +398,7 @@ impl Snapshot {
             Change::Holders { changes, .. } => self.change_holders(changes),
             Change::Alter(alteration) => self.alter(alteration),
             Change::Statement(_)
+            | Change::RestoreStatements(_)
             | Change::Receipts { .. }
             | Change::Precedence { .. }
             | Change::PassOver { .. } => {}

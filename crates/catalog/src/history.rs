@@ -563,6 +563,7 @@ impl History {
             Change::Alter(it) if it.table.schema != it.becomes.schema => {
                 self.lasting.remember(it.table_id, *version, it.table.clone())
             }
+            Change::RestoreStatements(saved) => self.lasting.statements.restore(saved, *version),
             Change::Receipts { load_id, receipts, former } => {
                 self.lasting.restore(awaiting(load_id), *version, receipts, former)
             }

@@ -110,7 +110,7 @@ pub use selection::{LongestText, Nulls, Repeats, Selected, Selection, Summary, V
 pub use signature::Signer;
 pub use snapshot::{Snapshot, Stored, Table, Worker};
 pub use standing::{LAPSE, Standing};
-pub use statements::{Outcome, StatementId, StatementRecord, Subject};
+pub use statements::{Outcome, SavedStatement, StatementId, StatementRecord, Subject};
 pub use tombstones::{
     NewTombstones, RestoredTombstones, tombstones_name, tombstones_owner, tombstones_staging_key,
 };

@@ -71,6 +71,7 @@ impl Change {
             | Self::Load { .. }
             | Self::Publish(_)
             | Self::Receipts { .. }
+            | Self::RestoreStatements(_)
             | Self::StashHistory { .. }
             | Self::Sweep { .. }
             | Self::Grow { .. }

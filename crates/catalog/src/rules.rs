@@ -96,6 +96,7 @@ fn check_part(history: &History, change: &Change) -> Result<()> {
         }
         Change::RestoreTombstones { tombstones, .. } => tombstones.check(now),
         Change::Stamped(..) => Err(Error::bug("a change was offered with a stamp")),
+        Change::RestoreStatements(saved) => saved.iter().try_for_each(|it| it.check()),
         Change::Statement(record) => record.check(history),
         Change::Revert(revert) => revert.check(history),
         Change::Alter(alteration) => alteration.check(now),

@@ -53,7 +53,7 @@ impl Subject {
         }
     }
 
-    fn name(&self) -> Option<&str> {
+    pub fn name(&self) -> Option<&str> {
         match self {
             Self::RowsOf(name) | Self::NewTable(name) | Self::Table(name) => Some(name),
             Self::Other => None,
@@ -89,6 +89,26 @@ pub struct StatementRecord {
     pub outcome: Outcome,
 }
 
+/// A statement as it passes from one cluster to another, in a backup. A change of rows has its receipt there instead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedStatement {
+    /// [`StatementId::key`], in hexadecimal.
+    key: String,
+    pub subject: Subject,
+    outcome: String,
+}
+
+impl SavedStatement {
+    fn key(&self) -> Option<(u128, u128)> {
+        let (id, text) = self.key.split_once(' ')?;
+        u128::from_str_radix(id, 16).ok().zip(u128::from_str_radix(text, 16).ok())
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        self.key().map(drop).ok_or_else(|| Error::user(Code::BadBackup, "the id of a statement is damaged"))
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Done {
     subject: Subject,
@@ -107,6 +127,15 @@ impl Statements {
         let (subject, outcome) = (record.subject.clone(), record.outcome.with(rows));
         let done = Done { subject, table_id: table.map(|it| it.id), version: after.version, outcome };
         self.0.insert(record.id.key(), done.into());
+    }
+
+    /// Those that are there already stay as they are.
+    pub fn restore(&mut self, saved: &[SavedStatement], version: u64) {
+        for (key, it) in saved.iter().filter_map(|it| Some((it.key()?, it))) {
+            let done =
+                Done { subject: it.subject.clone(), table_id: None, version, outcome: it.outcome.clone() };
+            self.0.entry(key).or_insert(done.into());
+        }
     }
 
     /// For a table that gets another id.
@@ -133,6 +162,15 @@ impl Statements {
 }
 
 impl History {
+    pub fn saved_statements(&self) -> Vec<SavedStatement> {
+        let others = self.lasting.statements.0.iter().filter(|(_, done)| !done.subject.is_rows());
+        Vec::from_iter(others.map(|((id, text), done)| SavedStatement {
+            key: format!("{id:x} {text:x}"),
+            subject: done.subject.clone(),
+            outcome: done.outcome.clone(),
+        }))
+    }
+
     /// If this very statement has taken effect: the version that it made, and what its client was to be told.
     pub fn repeated(&self, id: &StatementId) -> Option<(u64, String)> {
         let (done, tables) = (self.lasting.statements.0.get(&id.key())?, &self.latest().tables);

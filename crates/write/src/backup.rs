@@ -7,8 +7,8 @@ use std::time::UNIX_EPOCH;
 use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, History, Origin, PUBLIC, QUERY_HISTORY,
-    RestoredReceipt, Retention, SchemaChange, Snapshot, Stored, Table, View, is_staged_by_a_load,
-    is_temporary, personal_schema_of, staging_name,
+    RestoredReceipt, Retention, SavedStatement, SchemaChange, Snapshot, Stored, Table, View,
+    is_staged_by_a_load, is_temporary, personal_schema_of, staging_name,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_lake::BackedUpSegment;
@@ -71,6 +71,9 @@ pub struct Backup {
     pub closed: BTreeMap<String, BTreeSet<String>>,
     /// All the grants, and everybody's settings and saved queries.
     pub access: BackedUpAccess,
+    /// Those with an id that were no change of rows. They would otherwise take effect again if they were sent again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub statements: Vec<SavedStatement>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -417,6 +420,7 @@ impl Writes {
                 .map(|(name, view)| (name.clone(), view.backed_up(snapshot)))
                 .collect(),
             access: snapshot.access.backed_up(),
+            statements: history.saved_statements(),
         }
     }
 
@@ -513,6 +517,10 @@ impl Writes {
         let receipts =
             receipts.ok_or_else(|| Error::user(Code::BadBackup, "the receipt of a load is damaged"))?;
         self.define(Change::Receipts { load_id, receipts, former }).await
+    }
+
+    pub async fn restore_statements(&self, statements: Vec<SavedStatement>) -> Result<()> {
+        self.define(Change::RestoreStatements(statements)).await
     }
 
     pub async fn segment_file(&self, snapshot: u64, id: SegmentId) -> Result<Bytes> {

@@ -302,9 +302,9 @@ impl Metastore {
                     Error::transient(Code::CatalogUnavailable, "the catalog is catching up; try again")
                 }
                 Ok(Ok(snapshot)) if let Some(trust) = trust.filter(|_| snapshot.version > 0) => {
+                    let awaited = trust.awaited(hearing.unheard(&snapshot)).await;
                     // A worker that shows signs of life is waited for, however long it takes to read its mirror.
                     self.ask_unheard().await?;
-                    let awaited = trust.awaited(hearing.unheard(&snapshot)).await;
                     if self.doubts.hearing.lock().len() != heard {
                         continue;
                     }

@@ -1,17 +1,18 @@
 //! The operator's word that the catalog is to be believed, though too few workers can vouch for it.
 //!
-//! That gives up whatever only the missing workers know. So it holds only for those that are not running, as their hosts say,
-//! and for those that the operator names. Any other may be paused or cut off, and is still waited for.
+//! That gives up whatever only the missing workers know. So it holds only for those whose addresses show that they
+//! are not running there, and for those that the operator names. Any other may be paused or cut off, and is still waited for.
 
 use std::io::ErrorKind;
 use std::time::Duration;
 
 use ballpark_catalog::Worker;
 use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-const REFUSED_WITHIN: Duration = Duration::from_secs(1);
+const REPLY_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Trust {
@@ -26,13 +27,33 @@ impl Trust {
             [Some(&it.name), Some(&it.host), it.zone.as_ref()].contains(&Some(name))
         };
         unheard.retain(|worker| !self.lost.iter().any(|name| names(name, worker)));
-        let are_stopped =
-            join_all(Vec::from_iter(unheard.iter().map(|worker| is_stopped(&worker.address)))).await;
-        unheard.into_iter().zip(are_stopped).filter(|(_, is_stopped)| !is_stopped).map(|it| it.0).collect()
+        let replies = join_all(Vec::from_iter(unheard.iter().map(|worker| knock(&worker.address)))).await;
+        if replies.contains(&Reply::HangsUp) {
+            // It may have woken just now, and is then about to be heard.
+            sleep(REPLY_WITHIN).await;
+        }
+        unheard.into_iter().zip(replies).filter(|(_, reply)| *reply == Reply::None).map(|it| it.0).collect()
     }
 }
 
-async fn is_stopped(address: &str) -> bool {
-    let connected = timeout(REFUSED_WITHIN, TcpStream::connect(address)).await;
-    connected.is_ok_and(|it| it.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused))
+#[derive(PartialEq)]
+enum Reply {
+    /// Its host says that nothing listens there.
+    Refused,
+    /// Some process runs there. If that is not heard, it is no worker of this coordinator's.
+    HangsUp,
+    None,
+}
+
+async fn knock(address: &str) -> Reply {
+    let knocking = async {
+        let mut stream = TcpStream::connect(address).await?;
+        stream.shutdown().await?;
+        stream.read(&mut [0; 1]).await
+    };
+    match timeout(REPLY_WITHIN, knocking).await.map(|reply| reply.map_err(|error| error.kind())) {
+        Ok(Err(ErrorKind::ConnectionRefused)) => Reply::Refused,
+        Ok(Ok(_) | Err(ErrorKind::ConnectionReset)) => Reply::HangsUp,
+        _ => Reply::None,
+    }
 }

@@ -70,6 +70,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/access/views", put(close_views))
         .route("/v1/access/placeholders", put(hold_places))
         .route("/v1/loads/{id}/receipts", put(restore_receipts))
+        .route("/v1/statements", put(restore_statements))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
@@ -321,6 +322,19 @@ async fn hold_places(
         gateway.coordinator.hold_places(load::json_body(body).await?).await
     };
     Ok(Json(gateway.audit(&caller, "restore", "placeholders").of(holding).await?))
+}
+
+async fn restore_statements(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    let restoring = async {
+        gateway.require_admin(&caller, "restore the ids of statements").await?;
+        gateway.coordinator.restore_statements(load::json_body(body).await?).await
+    };
+    gateway.audit(&caller, "restore", "statements").of(restoring).await?;
+    Ok(Json(json!({ "restored": "statements" })))
 }
 
 async fn restore_receipts(

@@ -146,6 +146,7 @@ impl Writes {
         self.require_hosts(&snapshot)?;
 
         let delivery = self.delivery(table.clone());
+        let delivery = if request.writer.is_none() { delivery.even_in_one_zone() } else { delivery };
         let outcome = async {
             let mut few = FewKeys::new(&table)?;
             let digest = match rows {

@@ -40,6 +40,8 @@ const MOST_ATTEMPTS: usize = 5;
 const RECEIPTS_AT_ONCE: usize = 10_000;
 /// So do as many bytes of the names and versions of a table's files.
 const RECORD_BYTES_AT_ONCE: usize = 16 << 20;
+/// And the ids of as many statements.
+const STATEMENTS_AT_ONCE: usize = 1_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -152,6 +154,7 @@ async fn restore_from(
         projections,
         closed,
         mut access,
+        mut statements,
         starts,
         cluster,
         snapshot,
@@ -242,6 +245,11 @@ async fn restore_from(
         );
     }
     progress.note(client, &identity).await?;
+    statements
+        .retain(|it| names.is_empty() || names.iter().any(|name| it.subject.name() == Some(name.as_str())));
+    for some in statements.chunks(STATEMENTS_AT_ONCE) {
+        client.put(&["statements"], &some.to_vec()).await?;
+    }
     let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
         held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;

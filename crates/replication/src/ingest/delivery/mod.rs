@@ -115,6 +115,8 @@ pub struct Delivery<'a, F> {
     is_optional: bool,
     /// Whether one home with no room for optional work ends it.
     needs_its_homes: bool,
+    /// Whether it fails if a second zone answers, and cannot keep it.
+    needs_two_zones: bool,
     /// What holders check before they say that they have a segment.
     verify: Verify,
     /// Whether a commit has had no reply.
@@ -147,6 +149,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             since,
             is_optional: false,
             needs_its_homes: false,
+            needs_two_zones: true,
             verify: Verify::Nothing,
             is_in_doubt,
             outputs,
@@ -177,6 +180,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     pub fn only_to_its_homes(mut self) -> Self {
         self.needs_its_homes = true;
+        self
+    }
+
+    /// For the history of queries, which must go on beside a zone of bad disks.
+    pub fn even_in_one_zone(mut self) -> Self {
+        self.needs_two_zones = false;
         self
     }
 

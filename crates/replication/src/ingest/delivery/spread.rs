@@ -95,7 +95,9 @@ impl<F: Fleet> Delivery<'_, F> {
         if hosts.len() < snapshot.hosts_needed() {
             return Err(failures.too_few(hosts.len(), snapshot));
         }
-        failures.require_two_zones(&confirmed, snapshot)?;
+        if self.needs_two_zones {
+            failures.require_two_zones(&confirmed, snapshot)?;
+        }
         Ok(BuildOutput { holders: confirmed, ..known })
     }
 
