@@ -24,3 +24,5 @@ It is looked up before planning, and again after any failure, since the same sta
 
 **KF01.** A model tester of this fix found that a backup had no such records, so a restored cluster ran a `DROP` again. A backup now lists them, in a field that earlier releases ignore (`test_KF01_*`).
 A change of rows has only its receipt there, so in a restored cluster its repeat is planned first.
+
+**KF03.** The same tester had a reader fill the catalog with the replies to `DROP TABLE IF EXISTS` of huge names. Such a reply is now cut to 300 characters, and counts against the reader's allowance (`test_KF03_*`).

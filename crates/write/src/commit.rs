@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::{Change, History, Snapshot};
+use ballpark_catalog::{Change, History, Outcome, Snapshot};
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::Cancellation;
 use ballpark_replication::Replication;
@@ -19,6 +19,9 @@ use ballpark_replication::ingest::Delivery;
 
 use crate::Writes;
 use crate::access::{Role, Writer};
+
+/// In characters. It is kept for good, and may quote a name of any length that nothing has.
+const LONGEST_REPLY_TO_NOTHING: usize = 300;
 
 pub(crate) struct Commit<'a> {
     writes: &'a Writes,
@@ -48,12 +51,15 @@ impl Writes {
 
     /// For a statement that has found nothing to do. If it has an id, it will do nothing when it is sent again either.
     pub async fn commit_nothing(&self, writer: &Writer, cancellation: &Cancellation) -> Result<()> {
-        let caller = &writer.caller;
-        let Some(record) = &caller.statement else { return self.witness_nothing().await };
+        let mut writer = writer.clone();
+        let caller = &mut writer.caller;
+        let Some(record) = &mut caller.statement else { return self.witness_nothing().await };
+        let words = String::from_iter(record.outcome.with(0).chars().take(LONGEST_REPLY_TO_NOTHING));
         if caller.role == Role::Reader {
-            self.allowances.spend(&caller.name, record.id.load_id.len())?;
+            self.allowances.spend(&caller.name, record.id.load_id.len() + words.len())?;
         }
-        self.commit(cancellation).by([writer.clone()]).define(Change::Together(Vec::new()), always).await
+        record.outcome = Outcome::Words(words);
+        self.commit(cancellation).by([writer]).define(Change::Together(Vec::new()), always).await
     }
 }
 
