@@ -25,3 +25,6 @@ Where the file system does not record when a folder was made, the time of the la
 **Why a clone of whole disks stays open.** Take two histories. In one a cluster is backed up, stopped and started again. In the other its disks are cloned while it is stopped, and the clone is started in its place.
 Every node reads the same bytes in both, and so does the command in the backup's folder. The first must be accepted, so the second is. Only the identity of the hardware differs, and that also changes whenever a container is rescheduled.
 The original's next backup is refused, so the mistake does not stay hidden, and neither cluster loses a row.
+
+**Weighed again, and not built.** Never to prune across a restart without a flag would save the original's last version from a clone. But every upgrade is a restart, so a nightly backup would keep
+one version for each for good, deleted rows and all, until somebody gave the flag by habit. As it is, that version stays for as long as any other, and the original's next backup is refused at once.

@@ -15,3 +15,6 @@ Loading every few seconds, or stashing in the catalog, was weighed: either makes
 **Test.** tests/defects/test_query_history.py.
 
 **Cost.** Each statement is written twice on the coordinator, and once on each of two workers, which sync once a second while queries come. Before the table is read, each worker is asked for its copies. The node protocol is 14.
+
+**Weighed again, and not built.** A change could wait until its beginning is on a worker. Copies hold only ended rows, so that takes a second kind of copy and its recovery, and a further sync for each change.
+It would not save a query under way, which is what `test_W05_*` shows. A change of a table does have its user and its time in the catalog, and so in `DESCRIBE HISTORY`.
