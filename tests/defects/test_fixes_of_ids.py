@@ -1,7 +1,10 @@
 """What the fixes of statement ids, zones and answers left open, or broke."""
 
+import contextlib
+import secrets
+
 import pytest
-from harness import eventually
+from harness import Refused, eventually
 from test_sick_disks import faulty  # noqa: F401
 
 SMALL = "--workers 1 --partitions 1"
@@ -44,3 +47,14 @@ def test_KF02_the_query_history_goes_on_while_the_other_zone_takes_no_writes(fau
     before = recorded()
     cluster.harm("worker-1", fault)
     eventually(lambda: recorded() > before, seconds=15)
+
+
+@pytest.mark.parametrize("ids", ["without_ids", bug("KF03: only the id counts against a reader's allowance", "with_ids")])
+def test_KF03_a_readers_statements_that_do_nothing_do_not_fill_the_catalog(up, ids):
+    cluster = up(SMALL)
+    token = cluster.issue("ada")
+    for number in range(60):
+        fields = {"statement_id": str(number)} if ids == "with_ids" else {}
+        with contextlib.suppress(Refused):
+            cluster.last(f'DROP TABLE IF EXISTS private."{secrets.token_hex(50_000)}"', token=token, **fields)
+    assert sum(it.stat().st_size for it in cluster.dir.glob("catalog/*/*") if it.name.isdigit()) < 2 << 20
