@@ -8,6 +8,9 @@
 
 **Cause.** `Run::change`, in `query/coordinator/write`, runs the `SELECT` once. An overtaken `KeyedWrite` decides again, but with the rows that were proposed at first.
 
-**Test.** tests/defects/test_overtaken_sources.py, `KA01`.
+**Test.** tests/defects/test_overtaken_sources.py, `KA01`, and the same in test_one_commit.py.
 
-**Open.**
+**Fix.** Such a statement first finds its keys' rows in the table that it read. If any has come, changed or gone since, it is planned and run again under the same claim, as a `MERGE` is.
+At the end of a PostgreSQL batch whose client has its count already, it fails with `overtaken`.
+
+**Cost.** An overtaken one runs its `SELECT` again. Upserts that do not read their own table are as before.

@@ -10,11 +10,6 @@ from test_sick_disks import faulty  # noqa: F401
 SMALL = "--workers 1 --partitions 1"
 
 
-def bug(reason, *values):
-    return pytest.param(*values, marks=pytest.mark.xfail(reason=reason))
-
-
-KF01 = "KF01: a backup keeps no record of the statements that define tables"
 CHANGES = {
     "update": ["UPDATE t SET n = n + 1", "INSERT INTO t VALUES (100)"],
     "replacement": ["CREATE OR REPLACE TABLE t AS SELECT n + 1 AS n FROM t", "INSERT INTO t VALUES (100)"],
@@ -22,7 +17,7 @@ CHANGES = {
 }
 
 
-@pytest.mark.parametrize("change", ["update", bug(KF01, "replacement"), bug(KF01, "drop")])
+@pytest.mark.parametrize("change", ["update", "replacement", "drop"])
 def test_KF01_a_statement_counts_once_after_a_restore_from_a_backup(up, tmp_path, change):
     (first, later), original = CHANGES[change], up(SMALL)
     original.sql("CREATE TABLE t AS SELECT 1 AS n")
@@ -36,7 +31,7 @@ def test_KF01_a_statement_counts_once_after_a_restore_from_a_backup(up, tmp_path
         assert cluster.sql("SELECT n FROM t ORDER BY n") == [[2], [100]]
 
 
-@pytest.mark.parametrize("fault", ["none", bug("KF02: the history is refused for want of a second zone", "read_only")])
+@pytest.mark.parametrize("fault", ["none", "read_only"])
 def test_KF02_the_query_history_goes_on_while_the_other_zone_takes_no_writes(faulty, fault):  # noqa: F811
     cluster = faulty("--workers 3 --zones 2 --partitions 2")
 
@@ -49,7 +44,7 @@ def test_KF02_the_query_history_goes_on_while_the_other_zone_takes_no_writes(fau
     eventually(lambda: recorded() > before, seconds=15)
 
 
-@pytest.mark.parametrize("ids", ["without_ids", bug("KF03: only the id counts against a reader's allowance", "with_ids")])
+@pytest.mark.parametrize("ids", ["without_ids", "with_ids"])
 def test_KF03_a_readers_statements_that_do_nothing_do_not_fill_the_catalog(up, ids):
     cluster = up(SMALL)
     token = cluster.issue("ada")

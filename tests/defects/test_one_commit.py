@@ -5,9 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually
-from test_kept_and_restored import answer, fault, restart, status, zones_of
+from test_kept_and_restored import fault, restart, status, zones_of
 from test_present_rights import revoke
-from test_sick_disks import faulty  # noqa: F401
 
 
 @pytest.mark.parametrize("sql", ["INSERT INTO t VALUES (2)", "CREATE OR REPLACE TABLE t AS SELECT 2 AS id"])
@@ -87,11 +86,3 @@ def test_KA01_upserts_that_read_their_own_table_take_effect_one_after_another(up
     assert cluster.sql("SELECT COUNT(*), MAX(id), SUM(n) FROM t") == [[17, 16, 16]]
     assert cluster.sql("INSERT INTO t SELECT * FROM t ON CONFLICT DO NOTHING") == [["inserted 0 rows"]]
     assert cluster.sql(raising.replace("id = 0", "id = -1")) == [["inserted 0 rows"]]
-
-
-def test_KF02_the_history_of_queries_goes_on_beside_a_zone_of_bad_disks(faulty):  # noqa: F811
-    cluster = faulty("--workers 4 --zones 2 --partitions 1")
-    for worker in zones_of(cluster)[1]:
-        cluster.harm(worker, "read_only")
-    cluster.sql("SELECT 4201")
-    eventually(lambda: answer(cluster, "SELECT 1 FROM query_history WHERE statement = 'SELECT 4201'"), 20)

@@ -11,7 +11,6 @@ def cluster(module_up):
     return module_up("--workers 2 --coordinators 2 --partitions 4")
 
 
-@pytest.mark.xfail(reason="KA01: an upsert that is overtaken does not run its SELECT again")
 def test_KA01_an_upsert_that_reads_its_own_table_loses_no_update(cluster):
     def total_after(change, times=40):
         cluster.sql("CREATE OR REPLACE TABLE totals (id INT PRIMARY KEY, n INT)")

@@ -146,7 +146,7 @@ def test_RF05_a_replacement_that_reaches_only_the_workers_does_not_start_beside_
             afterwards.callback(afterwards.enter_context(subprocess.Popen(command)).kill)
         eventually(lambda: count(cluster, cluster.urls[0]) == 0)
         command = with_moved(own, "--listen", "--clients")
-        new = subprocess.run(command, group=1000, capture_output=True, text=True, timeout=30)
+        new = subprocess.run(command, check=False, group=1000, capture_output=True, text=True, timeout=30)
         assert "coordinator-0 is serving" in new.stderr
         cluster.sql("INSERT INTO t VALUES (1)")
         assert count(cluster, cluster.urls[0]) == 1
