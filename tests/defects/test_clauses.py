@@ -151,3 +151,12 @@ def test_a_value_is_not_stored_as_another_unasked(cluster, change):
     cluster.sql("UPDATE charges SET fee = fee * 1.1, note = fee::VARCHAR")
     cluster.sql("INSERT INTO charges VALUES (30.00, NULL)")
     assert cluster.sql("SELECT * FROM charges ORDER BY fee") == [[28, "25"], [30, None]]
+
+
+@pytest.mark.parametrize(
+    ("value", "advice"),
+    [("now() - INTERVAL '1 quarter'", "3 months"), ("to_date('03/04/2026', 'MM/DD/YYYY')", "%m/%d/%Y")],
+)
+def test_a_refusal_says_what_to_write(cluster, value, advice):
+    with pytest.raises(Refused, match=advice):
+        cluster.last(f"SELECT {value}")

@@ -78,6 +78,14 @@ def test_a_value_that_may_be_nan_has_no_upper_bound(cluster, score):
     assert all(row[0]["high"] is None for update in running for row in update["rows"])
 
 
+@pytest.mark.parametrize("value", ["ASIN(1.5 - stops / 2)", "LN(2 * stops - 1)"])
+def test_a_function_that_three_rows_are_outside_of_has_no_upper_bound(cluster, value):
+    *running, last = cluster.updates(f"SELECT AVG({value}) FROM loads", max_step=0.25, seed=1)
+    assert last["rows"] == [["NaN"]]
+    assert all(row[0]["high"] is None for update in running for row in update["rows"])
+    assert cluster.last(f"SELECT AVG(2 + {value}) FROM loads WHERE stops > 0", until=0.05)["state"] == "stopped"
+
+
 def test_least_bounds_a_value_that_may_be_nan(cluster):
     assert cluster.last("SELECT AVG(LEAST(wait / stops, 50)) FROM loads", until=0.05, seed=1)["state"] == "stopped"
 

@@ -72,7 +72,11 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
 }
 
 /// Those of DataFusion's messages that speak of its own workings, each as a pattern and what replaces it.
-const REWORDINGS: [(&str, &str); 8] = [
+const REWORDINGS: [(&str, &str); 9] = [
+    (
+        r#"(?i)Invalid input syntax for type interval: ("[^"]*quarter[^"]*")"#,
+        "$1 is no interval; a quarter is 3 months",
+    ),
     (
         "(?i).*Ambiguous reference to unqualified field (.*)",
         "several tables here have a column $1; write it with its table's name, even after USING",

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
     UserDefinedLogicalNodeCore,
 };
 use datafusion::sql::sqlparser::ast::{Query, Statement, Visit, Visitor};
+use itertools::Itertools;
 
 use super::Reference;
 
@@ -138,6 +139,32 @@ pub fn keep_draw(rows: &mut Arc<LogicalPlan>) -> Result<()> {
 }
 
 pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
+    mark_where(plan, is_unsteady)
+}
+
+/// For an exact answer, in which even the last digit of a grand total must be the same at each use.
+pub fn mark_totals(plan: &LogicalPlan) -> Result<LogicalPlan> {
+    fn is_total(step: &LogicalPlan) -> bool {
+        let LogicalPlan::Aggregate(it) = step else { return false };
+        it.group_expr.is_empty()
+            && it.aggr_expr.iter().any(|call| {
+                let Expr::AggregateFunction(call) = call.clone().unalias() else { return false };
+                let is_float = |arg: &Expr| arg.get_type(it.input.schema()).is_ok_and(|of| of.is_floating());
+                call.params.args.iter().any(is_float) && !STEADY.contains(&call.func.name())
+            })
+    }
+    let mut totals = Vec::new();
+    plan.apply_with_subqueries(|step| {
+        totals.extend(is_total(step).then(|| step.clone()));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if totals.iter().all_unique() {
+        return Ok(plan.clone());
+    }
+    mark_where(unmark(plan.clone())?, |step| is_unsteady(step) || is_total(step))
+}
+
+fn mark_where(plan: LogicalPlan, is_unsteady: fn(&LogicalPlan) -> bool) -> Result<LogicalPlan> {
     let mut uses = HashMap::new();
     let mut count = |node: &LogicalPlan| {
         if !has(node, is_unsteady) {

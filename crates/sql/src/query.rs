@@ -61,14 +61,14 @@ impl<'a> Typed<'a> {
 
     /// Optimised for the exact-only path.
     pub fn fully_optimized(&self) -> Result<LogicalPlan> {
-        self.optimized(&LIBRARY.all_rules, 3)
+        self.with(once::mark_totals(&self.logical)?).optimized(&LIBRARY.all_rules, 3)
     }
 
     /// With no subquery that could fail asked before the joins of its FROM. `None` unless one would be, and may have
     /// caused the error with this code. Arithmetic fails in many places, and this plan may list all of a hot key's pairs,
     /// so only the subject of a NOT IN is suspected of that.
     pub fn cautiously_optimized(&self, code: Code) -> Result<Option<LogicalPlan>> {
-        let logical = self.optimized(&rules::all(Moved::Safe), 3)?;
+        let logical = self.with(once::mark_totals(&self.logical)?).optimized(&rules::all(Moved::Safe), 3)?;
         let differs = is_risked_for_estimates(&logical, code)
             || code == Code::BadValue && logical != self.fully_optimized()?;
         Ok(differs.then_some(logical))

@@ -127,6 +127,14 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         *expr = fill(template, &[time, &pattern]).ok_or_else(|| Error::bug("a template is wrong"))?;
     } else if let Some(spelled) = arguments(call).and_then(|args| fill(&template(&name, &args)?, &args)) {
         *expr = spelled;
+    } else if name == "to_date"
+        && let Some([_, pattern]) = arguments(call).as_deref()
+        && text_of(pattern).is_some_and(|it| !it.contains('%'))
+    {
+        return Err(Error::user(
+            Code::Unsupported,
+            "to_date takes the patterns of strftime, such as '%m/%d/%Y'",
+        ));
     }
     Ok(())
 }

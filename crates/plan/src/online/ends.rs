@@ -271,7 +271,8 @@ impl Reckoner<'_> {
             ("cbrt", _) => map(first(), f64::cbrt),
             ("radians", _) => map(first(), f64::to_radians),
             ("degrees", _) => map(first(), f64::to_degrees),
-            ("sin" | "cos" | "tanh" | "asin" | "acos" | "atan" | "atan2", _)
+            ("asin" | "acos", _) if size(first()) > 1.0 => UNBOUNDED,
+            ("sin" | "cos" | "tanh" | "atan" | "atan2", _)
                 if arguments.iter().any(|it| self.may_be_nan(it, self.ends(it))) =>
             {
                 UNBOUNDED
@@ -286,9 +287,7 @@ impl Reckoner<'_> {
                 // A root of a negative number is NaN.
                 let is_whole = c == d && c.fract() == 0.0
                     || matches!(exponent, Expr::Cast(cast) if self.scope.type_of(&cast.expr).is_integer());
-                let (low, high) = first();
-                let has_floor = |&(test, holds): &(Test, bool)| holds && is_a_floor(test, base, self.scope);
-                let low = if self.tests_of(base).iter().any(has_floor) { low.max(0.0) } else { low };
+                let (low, high) = self.floored(base);
                 if !is_whole && low < 0.0
                     || self.may_be_nan(base, (low, high))
                     || self.may_be_nan(exponent, (c, d))
@@ -383,10 +382,17 @@ impl Reckoner<'_> {
         !size(ends).is_finite() && self.scope.type_of(value).is_floating() && !is_of_exact_number
     }
 
-    /// Of the values that have a logarithm.
-    fn positive(self, value: &Expr) -> Ends {
+    /// Its ends, of which the lower is not under zero if a test says so.
+    fn floored(self, value: &Expr) -> Ends {
         let (low, high) = self.ends(value);
-        (if low > 0.0 { low } else { self.least_size(value, (low, high)) }, high)
+        let has_floor = |&(test, holds): &(Test, bool)| holds && is_a_floor(test, value, self.scope);
+        (if self.tests_of(value).iter().any(has_floor) { low.max(0.0) } else { low }, high)
+    }
+
+    /// Of the values that have a logarithm. That of a negative one is NaN.
+    fn positive(self, value: &Expr) -> Ends {
+        let (low, high) = self.floored(value);
+        or_nan((if low > 0.0 { low } else { self.least_size(value, (low, high)) }, high), low < 0.0)
     }
 
     fn reciprocal(self, divisor: &Expr) -> Ends {

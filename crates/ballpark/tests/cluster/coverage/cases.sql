@@ -557,6 +557,9 @@ SELECT alike, AVG(bell) AS mean FROM routed GROUP BY alike ORDER BY mean DESC LI
 -- Rows as squares, with a partner's columns: dealt at random
 SELECT lane, AVG(price - excess) AS margin, SUM(bell * cover) AS product FROM routed r JOIN policies p ON p.id = r.policy GROUP BY lane
 
+-- A total over a list of like groups, which an estimate may have picked: dealt at random
+SELECT COUNT(*) AS count, SUM(bell) AS total FROM routed WHERE alike IN (3, 141, 592, 653, 589, 793, 238, 462, 643, 383, 279, 502, 884, 197)
+
 -- An order by value, under a filter for one corrected value: dealt at random; ordered
 SELECT kind, COUNT(*) AS count, AVG(price) AS mean, SUM(claim) AS "Pareto total", AVG(fee) AS fee FROM routed WHERE lane = 12 GROUP BY kind
 
