@@ -47,7 +47,7 @@ ONLY_READS = re.compile(
     r"(select|with|from|values|show|describe|desc|explain)\b",
     re.IGNORECASE,
 )
-#: A change that fails with another code has changed nothing.
+#: A change that fails with another code, or that may be asked for again, has changed nothing.
 MAY_HAVE_CHANGED = ("outcome_unknown", "catalog_full", "unreachable")
 
 
@@ -263,7 +263,7 @@ class Query:
         return last
 
     def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
-        return self._send(request) if ONLY_READS.match(request["sql"]) else self._send_once(request)
+        return self._send(request) if ONLY_READS.match(_past_comments(request["sql"])) else self._send_once(request)
 
     def _send_once(self, request: dict[str, Any]) -> Generator[Update, None, None]:
         """A change is sent again only if it is known to have changed nothing."""
@@ -284,7 +284,7 @@ class Query:
             self._is_sent = interrupt.committed is not False
             raise
         except Error as error:
-            self._is_sent = error.code in MAY_HAVE_CHANGED
+            self._is_sent = error.code in MAY_HAVE_CHANGED and not error.transient
             raise
 
     def _send(self, request: dict[str, Any]) -> Generator[Update, None, None]:
@@ -349,6 +349,17 @@ class Query:
             if query_id is None:
                 raise
             raise Interrupted(self._coordinators.cancel_change(url, query_id, OUTAGE)) from None
+
+
+def _past_comments(sql: str) -> str:
+    """What follows the block comments that it begins with, which may hold others."""
+    depth, end = 0, 0
+    for mark in re.finditer(r"/\*|\*/", sql):
+        if depth == 0 and (mark[0] == "*/" or sql[end : mark.start()].strip()):
+            break
+        depth += 1 if mark[0] == "/*" else -1
+        end = mark.end() if depth == 0 else end
+    return sql[end:]
 
 
 def _read_updates(reply: HTTPResponse) -> Iterator[dict[str, Any]]:

@@ -109,7 +109,11 @@ impl Flight {
 
     async fn describe<T>(&self, sql: &str, request: &Request<T>) -> Result<SchemaRef, Status> {
         let (caller, headers) = (self.sender(request)?, request.metadata());
-        self.0.describe(sql, precision(self.0.precision(&caller), headers)?, &caller).await.map_err(status)
+        self.0
+            .describe(sql, precision(self.0.precision(&caller), headers)?, &caller)
+            .await
+            .map(|columns| sent_columns(&columns))
+            .map_err(status)
     }
 
     async fn plan(&self, sql: String, request: Asked) -> Info {
