@@ -10,4 +10,4 @@
 
 **Test.** tests/defects/test_read_twice.py, `KA09`.
 
-**Open.**
+**Fix.** An exact plan is marked once more if such a total is repeated in it, so that it is run once. Estimates need no last digit, and their blocks may need its value first, so their plans are as they were.

@@ -15,3 +15,5 @@ the two kinds were stored alike, so only its owner knows.
 which cannot be had. It now wants the refusal, and then the right instant.
 
 **Cost.** A program in UTC gets times with a zone where it got plain ones. JSON is as it was.
+
+**A regression (KF06).** A model tester of the fix found that Flight SQL announced an answer's columns without the zone that its stream had, so ADBC refused every answer with an instant. Both now go through `sent_columns`.

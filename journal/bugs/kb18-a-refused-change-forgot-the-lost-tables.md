@@ -8,6 +8,6 @@
 
 **Cause.** `change` in crates/server/src/postgres/session.rs counts the temporary tables before the coordinator has caught up. `note_temporary_tables` then takes their loss for that change's own doing, and expects none from then on.
 
-**Fix.** Open.
+**Fix.** A connection that has temporary tables counts them on the newest snapshot, and a change that fails never lowers the count. That costs each of its changes one more look at the catalog.
 
 **Test.** `KB18` in tests/defects/test_connectors.py.

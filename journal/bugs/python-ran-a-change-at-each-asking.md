@@ -11,3 +11,5 @@ Found by a model that tried the product as a new user.
 **Test.** `tests/defects/test_clauses.py`.
 
 **Cost.** A program that repeats a change on purpose must call `client.query` each time.
+
+**Two regressions (KF04, KF05).** A model tester of the fix found that a query behind a nested comment was taken for a change, and kept its first answer, and that a change whose connection was refused counted as sent. Both are mended.

@@ -50,7 +50,6 @@ def test_KA08_the_estimates_of_an_asof_join_hold_its_exact_answer(cluster):
         assert_estimates_hold(cluster, f"SELECT SUM(rate), arg_max(rate_id, f) FROM ({priced(rates)})")
 
 
-@pytest.mark.xfail(reason="KA09: a CTE's grand total of floats is summed once for each use")
 def test_KA09_a_total_of_floats_is_the_same_wherever_its_cte_is_used(cluster):
     for column in ["x", "f"]:
         total = f"SELECT SUM({column}) AS total, COUNT(*) AS n FROM events"
