@@ -310,6 +310,10 @@ impl QueryEngine {
                 Ok(outcome) => Query::Answered(outcome?),
                 Err(_) => Query::Defines(defining),
             },
+            Query::Answered(rows) => {
+                self.unless_cut_off(self.require_not_replaced(began), "run this on another").await?;
+                Query::Answered(rows)
+            }
             other => other,
         };
 
