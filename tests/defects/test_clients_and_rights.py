@@ -77,7 +77,6 @@ NODE = """
     })().finally(() => client.end());"""
 
 
-@pytest.mark.xfail(reason="JC02")
 def test_JC02_node_postgres_reads_an_instant_as_it_wrote_it(up):
     cluster = up(ONE)
     for zone in ["UTC", "America/Chicago"]:
@@ -86,7 +85,6 @@ def test_JC02_node_postgres_reads_an_instant_as_it_wrote_it(up):
         assert json.loads(printed) == "2026-03-01T16:00:00.000Z", zone
 
 
-@pytest.mark.xfail(reason="JC02")
 def test_JC02_ibis_reads_an_instant_as_it_wrote_it(up):
     cluster = up(ONE)
     frame = pandas.DataFrame({"picked_up": pandas.to_datetime(["2026-03-01 10:00"]).tz_localize("America/Chicago")})
@@ -162,7 +160,6 @@ def test_JC07_a_revoke_on_the_deleted_keys_holds_or_is_refused(up):
         assert attempt(cluster, f"SELECT * FROM {keys}", ada) is None
 
 
-@pytest.mark.xfail(reason="JC08")
 def test_JC08_a_deleted_key_stays_deleted_after_a_delete_of_all_rows(up):
     cluster = up(ONE)
     for table, condition in [("some_rows", "WHERE id > 0"), ("all_rows", "")]:
@@ -226,7 +223,6 @@ def test_JC12_somebody_who_is_shut_out_is_shown_no_projections(up):
     assert attempt(cluster, "SHOW PROJECTIONS", ada) is None
 
 
-@pytest.mark.xfail(reason="JC13")
 def test_JC13_a_search_path_with_the_users_schema_is_honoured_or_refused(up):
     cluster = up(ONE)
     ada = user(cluster, "ada", "admin")
@@ -239,7 +235,6 @@ def test_JC13_a_search_path_with_the_users_schema_is_honoured_or_refused(up):
         assert cluster.sql("SELECT COUNT(*) FROM public.rates") == [[1]], path
 
 
-@pytest.mark.xfail(reason="JC14")
 def test_JC14_a_copy_keeps_to_its_statement_timeout(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE rates (id INTEGER)")
@@ -262,7 +257,6 @@ def test_JC14_a_copy_keeps_to_its_statement_timeout(up):
     assert cluster.sql("SELECT COUNT(*) FROM rates") == [[1]]
 
 
-@pytest.mark.xfail(reason="JC15")
 def test_JC15_asyncpg_copies_the_times_that_it_has_read(up):
     cluster = up(ONE)
     run(cluster, "CREATE TABLE docks (opens TIME)", "CREATE TABLE more_docks (opens TIME)")
@@ -290,7 +284,6 @@ def test_JC16_a_revoke_of_all_on_a_schema_closes_it_or_is_refused(up):
         assert is_warned or attempt(cluster, "SELECT * FROM legal.claims", ada) is None, privilege
 
 
-@pytest.mark.xfail(reason="JC17")
 def test_JC17_the_deleted_keys_of_a_private_table_keep_to_its_quota(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")
@@ -323,7 +316,6 @@ def test_JC18_dbt_builds_a_model_again_after_a_reader_is_revoked(up):
         assert cluster.sql("SELECT run FROM marts.margins") == [[number]]
 
 
-@pytest.mark.xfail(reason="JC19")
 @pytest.mark.parametrize(
     "change",
     [
@@ -428,7 +420,6 @@ def test_JC21_a_copy_that_may_have_committed_fails_only_with_40003(nft, up):
         assert not hidden, write.__name__
 
 
-@pytest.mark.xfail(reason="JC22")
 def test_JC22_a_drop_of_a_temporary_table_spares_the_shared_one(up):
     cluster = up(ONE)
     cluster.sql("CREATE TABLE quotes AS SELECT 1 AS id")
@@ -438,7 +429,6 @@ def test_JC22_a_drop_of_a_temporary_table_spares_the_shared_one(up):
         assert attempt(cluster, "SELECT id FROM quotes") == [[1]], sql
 
 
-@pytest.mark.xfail(reason="JC23")
 @pytest.mark.parametrize("clause", ["FROM scratch", "LIKE '%draft'"])
 def test_JC23_show_tables_heeds_its_schema_and_its_pattern_or_refuses_them(up, clause):
     cluster = up(ONE)
@@ -452,7 +442,6 @@ def test_JC23_show_tables_heeds_its_schema_and_its_pattern_or_refuses_them(up, c
     assert "quotes" not in [name for name, *_ in attempt(cluster, f"SHOW TABLES {clause}") or []]
 
 
-@pytest.mark.xfail(reason="JC24")
 def test_JC24_an_export_keeps_instants_as_instants(up):
     cluster = up(ONE)
     loaded = cluster.load("pickups", "SELECT TIMESTAMPTZ '2026-03-01 16:00:00+00' AS picked_up")

@@ -49,7 +49,6 @@ def record(op, before, after, transaction):
     return json.dumps({"op": op, "before": before, "after": after, "source": source})
 
 
-@pytest.mark.xfail(reason="JW01")
 def test_JW01_an_undo_keeps_the_changes_that_its_load_overshadowed(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v", "1,666,1000", "3,666,1000"], *BY_VERSION, "--load-id", "wrong")
@@ -61,7 +60,6 @@ def test_JW01_an_undo_keeps_the_changes_that_its_load_overshadowed(up):
         assert cluster.sql(ROWS) == before
 
 
-@pytest.mark.xfail(reason="JW02")
 def test_JW02_a_deletion_with_a_default_for_a_placeholder_is_not_dropped(up):
     cluster = up("--workers 2")
     flags = ("--format", "debezium", "--primary-key", "id")
@@ -74,7 +72,6 @@ def test_JW02_a_deletion_with_a_default_for_a_placeholder_is_not_dropped(up):
     assert cluster.sql(ROWS) == [[1, "paid", 3]]
 
 
-@pytest.mark.xfail(reason="JW03")
 def test_JW03_a_restore_keeps_the_deleted_keys_of_its_version(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v,op", "9,0,5,d"], *WITH_DELETES)
@@ -85,7 +82,6 @@ def test_JW03_a_restore_keeps_the_deleted_keys_of_its_version(up):
     assert cluster.sql(ROWS) == [[1, 10, 1], [2, 20, 1]]
 
 
-@pytest.mark.xfail(reason="JW04")
 def test_JW04_an_undo_of_deletions_is_whole_or_not_at_all(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v,op", "5,666,1,c", "7,0,1000,d", "8,0,1000,d"], *WITH_DELETES, "--load-id", "wrong")
@@ -98,7 +94,6 @@ def test_JW04_an_undo_of_deletions_is_whole_or_not_at_all(up):
         assert cluster.sql(ROWS) == [[1, 10, 1], [2, 20, 1], [8, 80, 2]]
 
 
-@pytest.mark.xfail(reason="JW05")
 def test_JW05_a_sync_after_an_undo_does_not_call_a_short_table_in_step(up, tmp_path):
     cluster, source = up("--workers 2"), tmp_path / "delta"
     sync = ("sync", "t", source, "--primary-key", "id", "--follow-deletions")
@@ -130,7 +125,6 @@ def test_JW07_an_insert_that_is_sent_again_under_its_id_is_acknowledged(up):
     assert cluster.sql("SELECT COUNT(*) FROM t") == [[1]]
 
 
-@pytest.mark.xfail(reason="JW08")
 def test_JW08_a_delete_of_all_rows_keeps_the_deleted_keys(up):
     cluster = keyed(up)
     feed(cluster, ["id,x,v,op", "1,0,5,d"], *WITH_DELETES)
@@ -139,7 +133,6 @@ def test_JW08_a_delete_of_all_rows_keeps_the_deleted_keys(up):
     assert cluster.sql(ROWS) == []
 
 
-@pytest.mark.xfail(reason="JW09")
 def test_JW09_N01_a_row_that_passes_through_an_occupied_key_loses_no_other(up):
     cluster = up("--workers 2")
     flags = ("--format", "debezium", "--primary-key", "id", "--whole-deletions")
@@ -150,7 +143,6 @@ def test_JW09_N01_a_row_that_passes_through_an_occupied_key_loses_no_other(up):
     assert cluster.sql(ROWS) == [[1, 10]]
 
 
-@pytest.mark.xfail(reason="JW10")
 def test_JW10_an_undo_does_not_drop_a_primary_key_that_was_added_meanwhile(up):
     cluster = up("--workers 2 --layout fixed")
     cluster.load("t", "SELECT i AS id, hash(i) % 1000 AS x FROM range(1000000) z(i)", "--shard-key id")
@@ -167,7 +159,6 @@ def test_JW10_an_undo_does_not_drop_a_primary_key_that_was_added_meanwhile(up):
             cluster.sql("ALTER TABLE t DROP PRIMARY KEY")
 
 
-@pytest.mark.xfail(reason="JW11")
 def test_JW11_a_delete_with_an_id_that_matches_nothing_succeeds_beside_a_projection(up):
     cluster = up("--workers 2")
     cluster.load("t", "SELECT i AS id, i % 100 AS x, i % 7 AS g FROM range(100000) z(i)", "--shard-key id")
@@ -176,7 +167,6 @@ def test_JW11_a_delete_with_an_id_that_matches_nothing_succeeds_beside_a_project
     assert outcome(cluster, "DELETE FROM t WHERE x = 50 AND id = 51", statement_id="nothing") is None
 
 
-@pytest.mark.xfail(reason="JW12")
 def test_JW12_a_replacement_by_the_clock_repeats_no_key(up):
     cluster = up("--workers 2 --layout fixed")
     file, milliseconds = cluster.folder / "fresh.parquet", 200
@@ -295,7 +285,6 @@ def test_JW14_an_upsert_that_is_refused_after_an_unanswered_offer_does_not_commi
         coordinator.wait()
 
 
-@pytest.mark.xfail(reason="JW15")
 def test_JW15_N02_an_undo_of_deletions_outlives_a_crash(up):
     cluster = keyed(up, "--workers 2 --layout fixed")
 
@@ -437,7 +426,6 @@ def test_JW21_a_restore_can_be_taken_back_after_disks_were_lost_and_repaired(up)
     assert count(cluster) == 1000000
 
 
-@pytest.mark.xfail(reason="JW22")
 def test_JW22_a_clause_for_rows_with_no_source_does_not_read_the_source(up):
     cluster = keyed(up)
     outcome(

@@ -133,7 +133,7 @@ pub struct Settings {
     session: BTreeMap<String, Option<String>>,
     local: BTreeMap<String, Option<String>>,
     /// Whether the client takes a timestamp with no zone for a time outside UTC, as JDBC does on such a machine.
-    has_local_client: bool,
+    pub has_local_client: bool,
     pub is_jdbc: bool,
 }
 
@@ -214,10 +214,11 @@ impl Settings {
         self.get(AUTOCOMMIT) == Some("on")
     }
 
-    /// `None` unless it has been set.
-    pub fn search_path(&self) -> Option<Vec<String>> {
+    /// `None` unless it has been set. As in PostgreSQL, `$user` is the schema that has the user's name.
+    pub fn search_path(&self, user: &str) -> Option<Vec<String>> {
         let name = |text: &str| ballpark_sql::name_in_sql(text).unwrap_or_else(|| text.trim().into());
-        Some(self.get(SEARCH_PATH)?.split(',').map(name).collect())
+        let names = self.get(SEARCH_PATH)?.split(',').map(name);
+        Some(names.map(|name| if name == "$user" { user.into() } else { name }).collect())
     }
 
     pub fn statement_timeout(&self) -> Result<Option<Duration>> {
@@ -234,7 +235,7 @@ impl Settings {
         self.get(TIME_ZONE).filter(|zone| *zone != "UTC").and_then(zone_in_sql)
     }
 
-    /// Whether the client would misread an instant that came without a zone.
+    /// Whether the client or its session is outside UTC, so that the offset of a parameter counts.
     pub fn sees_instants(&self) -> bool {
         self.has_local_client || self.time_zone() != "UTC"
     }
