@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 
+import ballpark
 import pytest
 from harness import Refused, eventually
 from test_sick_disks import faulty  # noqa: F401
@@ -58,3 +59,27 @@ def test_KF03_a_readers_statements_that_do_nothing_do_not_fill_the_catalog(up, i
         with contextlib.suppress(Refused):
             cluster.last(f'DROP TABLE IF EXISTS private."{secrets.token_hex(50_000)}"', token=token, **fields)
     assert sum(it.stat().st_size for it in cluster.dir.glob("catalog/*/*") if it.name.isdigit()) < 2 << 20
+
+
+@pytest.mark.parametrize("comment", ["/* all */", bug("KF04: it is taken for a change", "/* was: /* all */ SELECT 1 */")])
+def test_KF04_a_query_in_python_runs_each_time_whatever_its_comments(up, comment):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    query = ballpark.Client(cluster.urls[0], token=cluster.token).query(f"{comment} SELECT COUNT(*) AS n FROM t")
+    assert query.exact().to_arrow().to_pylist() == [{"n": 1}]
+    cluster.sql("INSERT INTO t VALUES (2)")
+    assert query.exact().to_arrow().to_pylist() == [{"n": 2}]
+
+
+@pytest.mark.parametrize("asked", ["anew", bug("KF05: a refused connection counts as a change that was sent", "again")])
+def test_KF05_a_change_in_python_that_reached_nobody_can_be_asked_for_again(up, asked):
+    cluster, sql = up(SMALL), "INSERT INTO t VALUES (1)"
+    cluster.sql("CREATE TABLE t (n INT)")
+    client = ballpark.Client(cluster.urls[0], token=cluster.token)
+    change = client.query(sql)
+    cluster.kill("coordinator-0")
+    with pytest.raises(ballpark.Error, match="Connection refused"):
+        change.exact()
+    cluster.start("coordinator-0")
+    (change if asked == "again" else client.query(sql)).exact()
+    assert cluster.sql("SELECT n FROM t") == [[1]]
