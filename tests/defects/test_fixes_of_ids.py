@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 
+import adbc_driver_flightsql.dbapi
 import ballpark
 import pytest
 from harness import Refused, eventually
@@ -50,7 +51,9 @@ def test_KF02_the_query_history_goes_on_while_the_other_zone_takes_no_writes(fau
     eventually(lambda: recorded() > before, seconds=15)
 
 
-@pytest.mark.parametrize("ids", ["without_ids", bug("KF03: only the id counts against a reader's allowance", "with_ids")])
+@pytest.mark.parametrize(
+    "ids", ["without_ids", bug("KF03: only the id counts against a reader's allowance", "with_ids")]
+)
 def test_KF03_a_readers_statements_that_do_nothing_do_not_fill_the_catalog(up, ids):
     cluster = up(SMALL)
     token = cluster.issue("ada")
@@ -61,7 +64,9 @@ def test_KF03_a_readers_statements_that_do_nothing_do_not_fill_the_catalog(up, i
     assert sum(it.stat().st_size for it in cluster.dir.glob("catalog/*/*") if it.name.isdigit()) < 2 << 20
 
 
-@pytest.mark.parametrize("comment", ["/* all */", bug("KF04: it is taken for a change", "/* was: /* all */ SELECT 1 */")])
+@pytest.mark.parametrize(
+    "comment", ["/* all */", bug("KF04: it is taken for a change", "/* was: /* all */ SELECT 1 */")]
+)
 def test_KF04_a_query_in_python_runs_each_time_whatever_its_comments(up, comment):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
@@ -83,3 +88,15 @@ def test_KF05_a_change_in_python_that_reached_nobody_can_be_asked_for_again(up, 
     cluster.start("coordinator-0")
     (change if asked == "again" else client.query(sql)).exact()
     assert cluster.sql("SELECT n FROM t") == [[1]]
+
+
+@pytest.mark.parametrize("kind", ["TIMESTAMP", bug("KF06: the announced schema lacks the zone", "TIMESTAMPTZ")])
+def test_KF06_an_instant_can_be_selected_over_flight_sql(up, kind):
+    cluster = up(SMALL)
+    cluster.sql(f"CREATE TABLE t (moment {kind})")
+    cluster.sql("INSERT INTO t VALUES ('2026-01-01 05:00:00')")
+    address = cluster.urls[0].replace("http:", "grpc:")
+    options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
+    with adbc_driver_flightsql.dbapi.connect(address, db_kwargs=options, autocommit=True) as it, it.cursor() as cursor:
+        cursor.execute("SELECT moment FROM t")
+        assert [moment.hour for (moment,) in cursor.fetchall()] == [5]
