@@ -1,6 +1,7 @@
 """What the fixes of statement ids, zones and answers left open, or broke."""
 
 import contextlib
+import json
 import secrets
 
 import adbc_driver_flightsql.dbapi
@@ -100,3 +101,19 @@ def test_KF06_an_instant_can_be_selected_over_flight_sql(up, kind):
     with adbc_driver_flightsql.dbapi.connect(address, db_kwargs=options, autocommit=True) as it, it.cursor() as cursor:
         cursor.execute("SELECT moment FROM t")
         assert [moment.hour for (moment,) in cursor.fetchall()] == [5]
+
+
+@pytest.mark.parametrize("clause", ["", bug("KF07: it is judged as a new statement", " WITH (NOLOCK)")])
+def test_KF07_an_earlier_releases_view_comes_back_from_a_backup(up, tmp_path, clause):
+    """No view can be given the clause any more, so the list is edited to what an earlier release would have saved."""
+    original, folder = up(SMALL), tmp_path / "backup"
+    original.sql("CREATE TABLE t AS SELECT 1 AS n")
+    original.sql("CREATE VIEW v AS SELECT n FROM t")
+    original.run("backup", folder)
+    listed = json.loads((folder / "backup.json").read_text())
+    del listed["checksum"]
+    listed["views"]["v"] = listed["views"]["v"].replace("FROM t", f"FROM t{clause}")
+    (folder / "backup.json").write_text(json.dumps(listed))
+    restored = up(SMALL)
+    restored.run("restore", folder)
+    assert restored.sql("SELECT n FROM v") == [[1]]
