@@ -1,6 +1,6 @@
 # The fixes of statement ids, zones and answers
 
-A model tester tried them on real processes, on two builds, beside the last release. Only the second build had the changes to answers.
+A model tester tried them on real processes, on three builds, beside the last release. The first lacked the changes to answers, and only the third had the fix for `public.t.x`.
 
 ## Finds
 
@@ -13,6 +13,7 @@ A model tester tried them on real processes, on two builds, beside the last rele
 | [KF05](../bugs/kf05-a-change-that-reached-nobody.md) | Python counts a refused connection as a change that was sent. | No |
 | [KF06](../bugs/kf06-flight-announced-no-zone.md) | ADBC cannot select an instant over Flight SQL. | No |
 | [KF07](../bugs/kf07-an-old-view-was-not-restored.md) | An old view with a hint is not restored. | No |
+| [KF08](../bugs/kf08-a-namesake-of-an-earlier-version.md) | `public.t.x` goes to an inner alias if `t` is an earlier version, or is aliased `t`. | Yes |
 
 ## What held
 
@@ -32,7 +33,6 @@ A model tester tried them on real processes, on two builds, beside the last rele
 
 ## Leads, and what was not tried
 
-- Neither build had the fix for columns written as `public.t.x`, so it was only read. Try an inner alias on `generate_series`, and a `MERGE`.
 - With the other zone's disks read-only, a `DROP` or a `REVOKE` is acknowledged at once, so with mirrors in one zone.
 - By the code, a repeat of `CREATE OR REPLACE` runs again once its table is renamed and its entry has left the history.
 - Cuts of the network, JDBC, node-postgres, dbt and Ibis were not tried, nor the coverage of intervals at a stop.

@@ -117,3 +117,20 @@ def test_KF07_an_earlier_releases_view_comes_back_from_a_backup(up, tmp_path, cl
     restored = up(SMALL)
     restored.run("restore", folder)
     assert restored.sql("SELECT n FROM v") == [[1]]
+
+
+KF08 = "KF08: a table with an alias of its own name is not known as public.t"
+
+
+@pytest.mark.parametrize("table", ["t", bug(KF08, "t AT (VERSION => {version})"), bug(KF08, "public.t AS t")])
+def test_KF08_a_column_with_its_schema_is_not_given_to_an_inner_alias(up, table):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2), (3)) v (id)")
+    cluster.sql("CREATE TABLE r AS SELECT 1 AS id")
+    table = table.format(version=cluster.last("SELECT 1")["snapshot"])
+    try:
+        rows = cluster.sql(f"SELECT id FROM {table} WHERE EXISTS (SELECT 1 FROM r t WHERE t.id = public.t.id)")
+    except Refused as refusal:
+        assert "two tables here are called t" in refusal.body
+    else:
+        assert rows == [[1]]
