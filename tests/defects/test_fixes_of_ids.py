@@ -1,8 +1,11 @@
 """What the fixes of statement ids, zones and answers left open, or broke."""
 
 import contextlib
+import json
 import secrets
 
+import adbc_driver_flightsql.dbapi
+import ballpark
 import pytest
 from harness import Refused, eventually
 from test_sick_disks import faulty  # noqa: F401
@@ -53,3 +56,74 @@ def test_KF03_a_readers_statements_that_do_nothing_do_not_fill_the_catalog(up, i
         with contextlib.suppress(Refused):
             cluster.last(f'DROP TABLE IF EXISTS private."{secrets.token_hex(50_000)}"', token=token, **fields)
     assert sum(it.stat().st_size for it in cluster.dir.glob("catalog/*/*") if it.name.isdigit()) < 2 << 20
+
+
+@pytest.mark.parametrize(
+    "comment", ["/* all */", bug("KF04: it is taken for a change", "/* was: /* all */ SELECT 1 */")]
+)
+def test_KF04_a_query_in_python_runs_each_time_whatever_its_comments(up, comment):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    query = ballpark.Client(cluster.urls[0], token=cluster.token).query(f"{comment} SELECT COUNT(*) AS n FROM t")
+    assert query.exact().to_arrow().to_pylist() == [{"n": 1}]
+    cluster.sql("INSERT INTO t VALUES (2)")
+    assert query.exact().to_arrow().to_pylist() == [{"n": 2}]
+
+
+@pytest.mark.parametrize("asked", ["anew", bug("KF05: a refused connection counts as a change that was sent", "again")])
+def test_KF05_a_change_in_python_that_reached_nobody_can_be_asked_for_again(up, asked):
+    cluster, sql = up(SMALL), "INSERT INTO t VALUES (1)"
+    cluster.sql("CREATE TABLE t (n INT)")
+    client = ballpark.Client(cluster.urls[0], token=cluster.token)
+    change = client.query(sql)
+    cluster.kill("coordinator-0")
+    with pytest.raises(ballpark.Error, match="Connection refused"):
+        change.exact()
+    cluster.start("coordinator-0")
+    (change if asked == "again" else client.query(sql)).exact()
+    assert cluster.sql("SELECT n FROM t") == [[1]]
+
+
+@pytest.mark.parametrize("kind", ["TIMESTAMP", bug("KF06: the announced schema lacks the zone", "TIMESTAMPTZ")])
+def test_KF06_an_instant_can_be_selected_over_flight_sql(up, kind):
+    cluster = up(SMALL)
+    cluster.sql(f"CREATE TABLE t (moment {kind})")
+    cluster.sql("INSERT INTO t VALUES ('2026-01-01 05:00:00')")
+    address = cluster.urls[0].replace("http:", "grpc:")
+    options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
+    with adbc_driver_flightsql.dbapi.connect(address, db_kwargs=options, autocommit=True) as it, it.cursor() as cursor:
+        cursor.execute("SELECT moment FROM t")
+        assert [moment.hour for (moment,) in cursor.fetchall()] == [5]
+
+
+@pytest.mark.parametrize("clause", ["", bug("KF07: it is judged as a new statement", " WITH (NOLOCK)")])
+def test_KF07_an_earlier_releases_view_comes_back_from_a_backup(up, tmp_path, clause):
+    """No view can be given the clause any more, so the list is edited to what an earlier release would have saved."""
+    original, folder = up(SMALL), tmp_path / "backup"
+    original.sql("CREATE TABLE t AS SELECT 1 AS n")
+    original.sql("CREATE VIEW v AS SELECT n FROM t")
+    original.run("backup", folder)
+    listed = json.loads((folder / "backup.json").read_text())
+    del listed["checksum"]
+    listed["views"]["v"] = listed["views"]["v"].replace("FROM t", f"FROM t{clause}")
+    (folder / "backup.json").write_text(json.dumps(listed))
+    restored = up(SMALL)
+    restored.run("restore", folder)
+    assert restored.sql("SELECT n FROM v") == [[1]]
+
+
+KF08 = "KF08: a table with an alias of its own name is not known as public.t"
+
+
+@pytest.mark.parametrize("table", ["t", bug(KF08, "t AT (VERSION => {version})"), bug(KF08, "public.t AS t")])
+def test_KF08_a_column_with_its_schema_is_not_given_to_an_inner_alias(up, table):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2), (3)) v (id)")
+    cluster.sql("CREATE TABLE r AS SELECT 1 AS id")
+    table = table.format(version=cluster.last("SELECT 1")["snapshot"])
+    try:
+        rows = cluster.sql(f"SELECT id FROM {table} WHERE EXISTS (SELECT 1 FROM r t WHERE t.id = public.t.id)")
+    except Refused as refusal:
+        assert "two tables here are called t" in refusal.body
+    else:
+        assert rows == [[1]]

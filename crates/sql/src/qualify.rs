@@ -31,7 +31,7 @@ pub fn qualified(mut statement: Statement, snapshot: &Snapshot) -> Result<Statem
     if let ControlFlow::Break(error) = statement.visit(&mut qualify) {
         return Err(error);
     }
-    qualify.end_scope()?;
+    qualify.end_scope(Scope::end)?;
     if qualify.items.iter().all(|item| schema_apart(item).is_none()) {
         return Ok(statement);
     }
@@ -102,11 +102,9 @@ impl Qualify<'_> {
         Ok(())
     }
 
-    /// Returns its items.
-    fn end_scope(&mut self) -> Result<Vec<FromItem>> {
-        let mut ended = self.froms.pop().unwrap_or_default();
-        ended.end(self.froms.last_mut().unwrap_or(&mut Scope::default()))?;
-        Ok(ended.items)
+    fn end_scope(&mut self, end: fn(Scope, &mut Scope) -> Result<()>) -> Result<()> {
+        let ended = self.froms.pop().unwrap_or_default();
+        end(ended, self.froms.last_mut().unwrap_or(&mut Scope::default()))
     }
 
     fn add(&mut self, table: &mut TableFactor) -> Result<()> {
@@ -204,7 +202,7 @@ impl VisitorMut for Qualify<'_> {
         if let Some(outer) = self.scopes.last_mut() {
             outer.visible += 1;
         }
-        flow(self.end_scope().map(drop))
+        flow(self.end_scope(Scope::end))
     }
 
     fn pre_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
@@ -212,14 +210,8 @@ impl VisitorMut for Qualify<'_> {
         ControlFlow::Continue(())
     }
 
-    /// Its query's ORDER BY sees its items too.
     fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
-        let items = self.end_scope();
-        flow(items.map(|items| {
-            if let Some(query) = self.froms.last_mut() {
-                query.items = items;
-            }
-        }))
+        flow(self.end_scope(Scope::end_select))
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {

@@ -22,24 +22,41 @@ impl FromItem {
 #[derive(Default)]
 pub(crate) struct Scope {
     pub items: Vec<FromItem>,
-    /// The tables that its columns name with a schema, each with whether it has passed a namesake on its way out.
-    sought: Vec<(FromItem, bool)>,
+    /// The tables that its columns name with a schema, each with the number of items of that name on its way out.
+    sought: Vec<(FromItem, usize)>,
+    /// Those that have been sought among its items already.
+    unfound: Vec<(FromItem, usize)>,
 }
 
 impl Scope {
     pub fn seek(&mut self, table: FromItem) {
-        self.sought.push((table, false));
+        self.sought.push((table, 0));
     }
 
     /// What is not found here is left to the `outer` scope.
-    pub fn end(&mut self, outer: &mut Self) -> Result<()> {
-        for (table, was_shadowed) in self.sought.drain(..) {
-            let is_shadowed =
-                was_shadowed || self.items.iter().any(|it| it.name == table.name && *it != table);
-            match self.items.contains(&table) {
-                true if is_shadowed => return Err(table.namesake_error()),
-                true => {}
-                false => outer.sought.push((table, is_shadowed)),
+    pub fn end(mut self, outer: &mut Self) -> Result<()> {
+        self.search()?;
+        outer.sought.append(&mut self.unfound);
+        Ok(())
+    }
+
+    /// The ORDER BY of a SELECT's `query` sees its items too.
+    pub fn end_select(mut self, query: &mut Self) -> Result<()> {
+        self.search()?;
+        query.items = self.items;
+        query.unfound.append(&mut self.unfound);
+        Ok(())
+    }
+
+    /// The table itself may have an alias that is its name, as an earlier version has.
+    fn search(&mut self) -> Result<()> {
+        for (table, passed) in self.sought.drain(..) {
+            let namesakes = passed + self.items.iter().filter(|it| it.name == table.name).count();
+            if namesakes > 1 {
+                return Err(table.namesake_error());
+            }
+            if !self.items.contains(&table) {
+                self.unfound.push((table, namesakes));
             }
         }
         Ok(())
