@@ -4,6 +4,7 @@ import json
 
 import pytest
 from harness import eventually
+from test_upkeep_and_restores import comes_about, files_of, lose_disks, table_status, zones_of
 
 DAYS = "SELECT range AS id, DATE '2026-01-01' + range::INTEGER AS day FROM range(28)"
 
@@ -52,3 +53,28 @@ def test_a_dead_worker_leaves_once_its_rows_are_given_up(up):
 
     eventually(lambda: has_left(holders[0]), seconds=30)
     assert cluster.failure(f"SELECT SUM(id) FROM t AT (VERSION => {version})")["code"] == "not_found"
+
+
+@pytest.mark.parametrize(
+    "merges", [False, pytest.param(True, marks=pytest.mark.xfail(reason="KD03: compaction goes on once a zone is away"))]
+)
+def test_rows_that_were_in_both_zones_outlive_either_after_a_long_outage(up, merges):
+    """Only the rows of the load that was made during the outage may be lost."""
+    cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed --coordinator-flag=--away-seconds=1")
+    for number in range(3 if merges else 2):
+        cluster.load("t", f"SELECT range + 100 * {number} AS id FROM range(100)")
+    stopped, lost = zones_of(cluster)
+    before = files_of(cluster, *stopped)
+    assert before == files_of(cluster, *lost)
+
+    for worker in stopped:
+        cluster.kill(worker)
+    eventually(lambda: all(files_of(cluster, worker) >= before for worker in lost))
+    eventually(lambda: table_status(cluster, "t")["short_of_copies"] == 0)
+    cluster.load("t", "SELECT range + 1000 AS id FROM range(100)")
+    comes_about(lambda: table_status(cluster, "t")["segments"] == 1, 5)
+    lose_disks(cluster, *lost)
+    cluster.manage("up")
+
+    assert before <= files_of(cluster, *stopped)
+    assert sum(segment["rows"] for segment in json.loads(cluster.run("lost", "--json").stdout)) <= 100
