@@ -56,7 +56,8 @@ def test_a_dead_worker_leaves_once_its_rows_are_given_up(up):
 
 
 @pytest.mark.parametrize(
-    "merges", [False, pytest.param(True, marks=pytest.mark.xfail(reason="KD03: compaction goes on once a zone is away"))]
+    "merges",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="KD03: compaction goes on once a zone is away"))],
 )
 def test_rows_that_were_in_both_zones_outlive_either_after_a_long_outage(up, merges):
     """Only the rows of the load that was made during the outage may be lost."""
