@@ -79,3 +79,35 @@ def test_rows_that_were_in_both_zones_outlive_either_after_a_long_outage(up, mer
 
     assert before <= files_of(cluster, *stopped)
     assert sum(segment["rows"] for segment in json.loads(cluster.run("lost", "--json").stdout)) <= 100
+
+
+RECORD = {"before": None, "after": {"id": 1, "v": 2}, "source": {"connector": "postgresql", "txId": 3}, "op": "c"}
+FIRST_FILES = {
+    "operations": ("1.csv", "id,v,op\n1,2,c\n", ["--operation-column", "op"]),
+    "debezium": ("1.json", json.dumps(RECORD) + "\n", ["--format", "debezium"]),
+    "new column": ("1.csv", "id,v,w\n1,2,3\n", ["--merge-schema"]),
+}
+
+
+@pytest.mark.xfail(reason="KD04: sync looks for its rows by columns that the table lacks")
+@pytest.mark.parametrize("kind", FIRST_FILES)
+def test_a_first_sync_fills_a_table_that_was_made_for_it(up, kind):
+    cluster, (name, text, flags) = up("--workers 1 --partitions 2"), FIRST_FILES[kind]
+    (folder := cluster.folder / "feed").mkdir()
+    (folder / name).write_text(text)
+    for command, table in [("load", "control"), ("sync", "t")]:
+        cluster.sql(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, v BIGINT)")
+        cluster.run(command, table, folder, *flags)
+        assert cluster.sql(f"SELECT id, v FROM {table}") == [[1, 2]]
+
+
+@pytest.mark.xfail(reason="KD05: one change that the table has already is taken for a sign of a copy")
+def test_a_feed_may_overlap_the_snapshot_that_its_table_began_with(up):
+    cluster = up("--workers 1 --partitions 2")
+    (folder := cluster.folder / "feed").mkdir()
+    (folder / "1.csv").write_text("id,v\n1,1\n2,1\n")
+    for table, version in [("control", 0), ("t", 1)]:
+        cluster.sql(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, v BIGINT)")
+        cluster.sql(f"INSERT INTO {table} VALUES (1, {version})")
+        cluster.run("sync", table, folder, "--upsert")
+        assert cluster.sql(f"SELECT id, v FROM {table} ORDER BY id") == [[1, 1], [2, 1]]
