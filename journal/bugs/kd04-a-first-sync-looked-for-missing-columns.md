@@ -2,7 +2,7 @@
 
 **Found by.** A model tester of the fixes for taking changes back.
 
-**How it showed.** The first `sync` into a table from `CREATE TABLE` failed with "there is no column", for Debezium records, for an operation column, and for `--merge-schema` with a new column. The last release loads all three.
+**How it showed.** The first `sync` into a table from `CREATE TABLE` failed with "there is no column", for Debezium records, for an operation column, and for `--merge-schema` with a new column. So did the sync that should fill a feed's table again after a `TRUNCATE`. The last release loads them all.
 
 **Promise.** `sync` takes the options of `load` (docs/keys.md).
 
