@@ -23,6 +23,7 @@ A model tester read the fixes of `RESTORE`, undo, deleted keys, `sync` and the u
 - The ids of loads under the model of test_table_state.py, with the coordinator killed every 15 steps.
 - Earlier versions after the loss of a zone and then of another worker, and with one copy of each file damaged.
 - 850 updates while a zone was down, whose masks were still merged.
+- 227 races of an undo with a late change of the same key, on two coordinators. Either the undo was refused or the change counted.
 - Ten shapes of Debezium files, and four first loads of one keyed table at once.
 
 ## Leads
@@ -32,4 +33,4 @@ A model tester read the fixes of `RESTORE`, undo, deleted keys, `sync` and the u
 - A first `sync` into a table is refused if a sampled date or timestamp is infinite.
 - An undo that a statement with an id stands in the way of calls that statement "load statement-ID".
 - By the code, a `RESTORE` forgets a retention's confirmation that came after its version was made.
-- Not tried: wrong clocks, full disks, undo of a Delta source's loads, and undo under kills or beside other writers.
+- Not tried: wrong clocks, full disks, undo of a Delta source's loads, and undo under kills.
