@@ -1,0 +1,13 @@
+# KE07: a view stopped sharing over a column that it never read
+
+**Found by.** A model tester of the fixes to grants, names and backups.
+
+**How it showed.** A view read `a.id` and `b.note` of two closed tables. After `a.note` was dropped and added again, its readers were refused. The last release answers them.
+
+**Promise.** A view stops sharing only if its names come to mean other columns (docs/sharing.md).
+
+**Cause.** `uses_any` in crates/sql/src/meaning.rs seeks a reused name among the columns of every table and alias in the plan.
+
+**Fix.** Open.
+
+**Test.** `KE07` in tests/defects/test_closed_too_far.py.
