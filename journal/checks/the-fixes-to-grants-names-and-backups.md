@@ -1,7 +1,7 @@
 # The fixes to grants, names and backups
 
 A model tester read these fixes and tried them for half an hour, on three shared cores, beside the last release.
-It found eight bugs. Six are regressions, and none loses rows.
+It found nine bugs. Six are regressions, and none loses rows. The tests of KE01 to KE04 pass on a later build, as does the real dbt for KE01.
 
 ## Finds
 
@@ -15,11 +15,15 @@ It found eight bugs. Six are regressions, and none loses rows.
 | KE06 | Other | Yes | [`public.orders` is not restored beside `orders`](../bugs/ke06-a-dotted-table-was-not-restored-beside-its-namesake.md). |
 | KE07 | Other | Yes | [A view stops sharing over a column that it never read](../bugs/ke07-a-view-stopped-sharing-over-another-tables-column.md). |
 | KE08 | Other | Yes | [The restore of a dbt model revokes its newer readers](../bugs/ke08-a-restore-revoked-a-dbt-models-readers.md). |
+| KE09 | Leak | No | [A restore opens a table that took a closed table's name](../bugs/ke09-a-restore-opened-a-table-that-took-a-closed-name.md). |
+
+KE03's fix has a cost. Once no version of a table is kept, any other name of its schema that has been closed since the backup closes its
+restore. In a closed schema, one `GRANT` on a new table is enough: the restored table's own readers lose their grants. The command says so.
 
 ## What held
 
-- **Grants.** 87 random series of up to 35 grants, copies, renamings, undrops and views ran on both builds. The only differences were two new rules for renamings.
-- **Whole restores.** 13 random sets of grants, backed up by either build, gave each user the same rights in a new cluster, also on later tables and schemas. A loader's view that had stopped sharing came back closed.
+- **Grants.** 101 random series of up to 35 grants, copies, renamings, undrops and views ran on both builds. The only differences were two new rules for renamings.
+- **Whole restores.** 21 random sets of grants, backed up by either build, gave each user the same rights in a new cluster, also on later tables and schemas. A loader's view that had stopped sharing came back closed.
 - **Upgrade.** The release's keyed tables with dots and quotes in their names kept their rows, deleted keys and grants, both in place and through a backup.
 - **Names.** Seven spellings worked in loads that were sent in parts, broken off and given up, and five in `sync`, `undo`, `export` and keyed loads.
 - **Pruning.** 36 backups into a mock bucket met refused requests, lists that were deleted by hand, and `--keep-days 0`. Each version that had to stay was listed, and those that were restored had the right totals.

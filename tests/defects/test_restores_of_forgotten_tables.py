@@ -1,0 +1,34 @@
+"""Who may read a restored table once the cluster keeps no version of its original."""
+
+import pytest
+from harness import eventually
+from test_clients_and_rights import ONE, attempt, run, user
+
+
+@pytest.fixture
+def cluster(up):
+    cluster = up(f"{ONE} --coordinator-flag=--versions-seconds=1 --coordinator-flag=--history-seconds=1")
+    cluster.ada, cluster.backup = user(cluster, "ada"), cluster.folder / "backup"
+    return cluster
+
+
+def drop_and_forget(cluster, table):
+    earlier = f"SELECT * FROM {table} AT (VERSION => {cluster.last('SELECT 1')['snapshot']})"
+    cluster.sql(f"DROP TABLE {table}")
+    eventually(lambda: cluster.sql("CREATE OR REPLACE VIEW tick AS SELECT 1") and not attempt(cluster, earlier))
+
+
+def is_read_once_restored(cluster, table, name):
+    cluster.run("restore", cluster.backup, table, "--as", name)
+    return attempt(cluster, f"SELECT * FROM {name}", cluster.ada) is not None
+
+
+@pytest.mark.xfail(reason="KE09: a name that was closed before the backup is not among those that bind the restore")
+def test_KE09_a_restore_does_not_open_a_table_that_was_renamed_to_a_name_that_was_closed_already(cluster):
+    run(cluster, "CREATE TABLE pay AS SELECT 9000 AS amount", "CREATE TABLE wages AS SELECT 0 AS amount")
+    cluster.sql("REVOKE SELECT ON wages FROM PUBLIC")
+    cluster.run("backup", cluster.backup)
+    run(cluster, "DROP TABLE wages", "ALTER TABLE pay RENAME TO wages")
+    assert not is_read_once_restored(cluster, "pay", "control")
+    drop_and_forget(cluster, "wages")
+    assert not is_read_once_restored(cluster, "pay", "pay")
