@@ -29,6 +29,8 @@ def test_KE09_a_restore_does_not_open_a_table_that_was_renamed_to_a_name_that_wa
     cluster.sql("REVOKE SELECT ON wages FROM PUBLIC")
     cluster.run("backup", cluster.backup)
     run(cluster, "DROP TABLE wages", "ALTER TABLE pay RENAME TO wages")
-    assert not is_read_once_restored(cluster, "pay", "control")
+    # In the same schema, the closed control would itself close the next restore.
+    cluster.sql("CREATE SCHEMA apart")
+    assert not is_read_once_restored(cluster, "pay", "apart.control")
     drop_and_forget(cluster, "wages")
     assert not is_read_once_restored(cluster, "pay", "pay")
