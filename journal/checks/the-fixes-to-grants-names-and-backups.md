@@ -26,7 +26,7 @@ restore. In a closed schema, one `GRANT` on a new table is enough: the restored 
 - **Whole restores.** 21 random sets of grants, backed up by either build, gave each user the same rights in a new cluster, also on later tables and schemas. A loader's view that had stopped sharing came back closed.
 - **Upgrade.** The release's keyed tables with dots and quotes in their names kept their rows, deleted keys and grants, both in place and through a backup.
 - **Names.** Seven spellings worked in loads that were sent in parts, broken off and given up, and five in `sync`, `undo`, `export` and keyed loads.
-- **Pruning.** 36 backups into a mock bucket met refused requests, lists that were deleted by hand, and `--keep-days 0`. Each version that had to stay was listed, and those that were restored had the right totals.
+- **Pruning.** 99 backups into a mock bucket or a folder met refused requests, lists that were deleted by hand, and `--keep-days 0`. Each version that had to stay was listed, and those that were restored had the right totals.
 - **dbt.** The real dbt built and rebuilt tables and views with short names in a closed schema, across a `REVOKE`.
 
 ## The tests that the fixers changed
@@ -41,7 +41,7 @@ These verdicts are from reading the changes. No limit or seed was loosened.
 | `test_a_load_makes_no_second_table_*`, `test_a_load_that_misspells_*`, `test_a_name_with_capitals_*` | As strict for the new meaning of names. The first no longer restored a table called `public.orders`, which test_dotted_names.py now does. |
 | D18, `a_retiring_worker`, `replaced_rows_come_back` | Narrower: they use `--replace-where` for `--replace`. test_whole_replacements.py has D18's case again. |
 | FA49, `the_record_of_files_*` | The assertions are the same. An empty Delta table stands for the empty file, which is now refused. |
-| `an_exchange_of_keys_*`, `took_a_key_in_an_earlier_load`, PC10, FA17, FD04, OH04, `test_strict_provider` | Stricter. |
+| `an_exchange_of_keys_*`, `took_a_key_in_an_earlier_load`, PC10, FA17, FD04, OH04, W02, W09, FD11, `test_strict_provider` | Stricter. |
 | W11 | It accepts a refusal that names the cure, and checks the cure. It accepts no wrong time. |
 | `types.sql`, `test_session_zone` | Three values are cast or changed, since they are now refused. test_clauses.py checks such refusals. |
 | Tests that stop beside an extreme, in `test_pricing`, `test_console_session`, `test_large_samples` and `second_questions` | As strict for the new rule, which `test_an_extreme_holds_up_a_stop_*` checks. |
