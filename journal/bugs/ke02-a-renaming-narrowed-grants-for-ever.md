@@ -8,6 +8,6 @@
 
 **Cause.** Deleted keys have their table's grants, so narrowing that name changes nothing. `narrowing_for` in crates/catalog/src/exposure.rs asks for it again before each attempt to commit.
 
-**Fix.** Open.
+**Fix.** Such a name is now refused to anything but deleted keys, and a narrowing is made only if it closes the name.
 
 **Test.** `KE02` in tests/defects/test_renamed_and_restored.py.

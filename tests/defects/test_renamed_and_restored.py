@@ -32,7 +32,6 @@ def test_KE01_dbt_builds_a_model_with_a_long_name_that_has_more_readers_than_its
             assert cluster.sql(f"SELECT * FROM m.{model}", token=ada) == [[build]]
 
 
-@pytest.mark.xfail(reason="KE02: it narrows the name's grants again and again, to no effect")
 def test_KE02_a_renaming_to_the_deleted_keys_of_a_longer_name_ends(up):
     cluster = up(ONE)
     run(cluster, "CREATE TABLE pay AS SELECT 1 AS id", "REVOKE SELECT ON pay FROM PUBLIC")
