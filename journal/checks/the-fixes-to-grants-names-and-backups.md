@@ -54,3 +54,4 @@ These verdicts are from reading the changes. No limit or seed was loosened.
 - Two old gaps remain. A loader cannot first build an incremental dbt model that has more readers than its source. A table `z.t` in a closed `public` has the grants of a schema `z` that was dropped.
 - Whoever may create in a schema can publish rows under any model's grants, by the name `NAME__dbt_tmp`. The manual says so.
 - Not tried: pruning by age, backups that overlap, a catalog that is rolled back under a place with pruned versions, and users of OpenID Connect.
+- By the code, untried: the fix of KE08 passes over any dropped `NAME__dbt_backup`. So a table that was renamed to a closed model's name, and then rebuilt by dbt, would be restored open.
