@@ -58,9 +58,7 @@ def test_KF03_a_readers_statements_that_do_nothing_do_not_fill_the_catalog(up, i
     assert sum(it.stat().st_size for it in cluster.dir.glob("catalog/*/*") if it.name.isdigit()) < 2 << 20
 
 
-@pytest.mark.parametrize(
-    "comment", ["/* all */", bug("KF04: it is taken for a change", "/* was: /* all */ SELECT 1 */")]
-)
+@pytest.mark.parametrize("comment", ["/* all */", "/* was: /* all */ SELECT 1 */"])
 def test_KF04_a_query_in_python_runs_each_time_whatever_its_comments(up, comment):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
@@ -70,7 +68,7 @@ def test_KF04_a_query_in_python_runs_each_time_whatever_its_comments(up, comment
     assert query.exact().to_arrow().to_pylist() == [{"n": 2}]
 
 
-@pytest.mark.parametrize("asked", ["anew", bug("KF05: a refused connection counts as a change that was sent", "again")])
+@pytest.mark.parametrize("asked", ["anew", "again"])
 def test_KF05_a_change_in_python_that_reached_nobody_can_be_asked_for_again(up, asked):
     cluster, sql = up(SMALL), "INSERT INTO t VALUES (1)"
     cluster.sql("CREATE TABLE t (n INT)")
@@ -84,7 +82,7 @@ def test_KF05_a_change_in_python_that_reached_nobody_can_be_asked_for_again(up, 
     assert cluster.sql("SELECT n FROM t") == [[1]]
 
 
-@pytest.mark.parametrize("kind", ["TIMESTAMP", bug("KF06: the announced schema lacks the zone", "TIMESTAMPTZ")])
+@pytest.mark.parametrize("kind", ["TIMESTAMP", "TIMESTAMPTZ"])
 def test_KF06_an_instant_can_be_selected_over_flight_sql(up, kind):
     cluster = up(SMALL)
     cluster.sql(f"CREATE TABLE t (moment {kind})")
@@ -96,7 +94,10 @@ def test_KF06_an_instant_can_be_selected_over_flight_sql(up, kind):
         assert [moment.hour for (moment,) in cursor.fetchall()] == [5]
 
 
-@pytest.mark.parametrize("clause", ["", bug("KF07: it is judged as a new statement", " WITH (NOLOCK)")])
+@pytest.mark.parametrize(
+    "clause",
+    ["", pytest.param(" WITH (NOLOCK)", marks=pytest.mark.xfail(reason="KF07: it is judged as a new statement"))],
+)
 def test_KF07_an_earlier_releases_view_comes_back_from_a_backup(up, tmp_path, clause):
     """No view can be given the clause any more, so the list is edited to what an earlier release would have saved."""
     original, folder = up(SMALL), tmp_path / "backup"
@@ -112,10 +113,7 @@ def test_KF07_an_earlier_releases_view_comes_back_from_a_backup(up, tmp_path, cl
     assert restored.sql("SELECT n FROM v") == [[1]]
 
 
-KF08 = "KF08: a table with an alias of its own name is not known as public.t"
-
-
-@pytest.mark.parametrize("table", ["t", bug(KF08, "t AT (VERSION => {version})"), bug(KF08, "public.t AS t")])
+@pytest.mark.parametrize("table", ["t", "t AT (VERSION => {version})", "public.t AS t"])
 def test_KF08_a_column_with_its_schema_is_not_given_to_an_inner_alias(up, table):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2), (3)) v (id)")

@@ -92,7 +92,7 @@ def test_Q02_a_cte_that_is_used_twice_has_the_same_rows_both_times(up, rows):
 @pytest.mark.parametrize(
     "of, values",
     [
-        ("VARCHAR", ["'01234'", "90210"]),
+        ("VARCHAR", ["'01234'", "90210::VARCHAR"]),
         ("DECIMAL(12, 4)", ["10.5", "'2.5555'"]),
         ("DOUBLE", ["0.5", "1.234567e-12", "2.5e-16"]),
         ("DOUBLE", ["98765.43", "0.30000000000000004"]),
@@ -111,6 +111,14 @@ def test_Q03_an_insert_stores_each_value_whatever_the_other_rows_have(up, of, va
     cluster.check("SELECT * FROM apart")
     if rows_or_refusal(cluster, f"INSERT INTO together VALUES {', '.join(rows)}") is not None:
         assert cluster.sql("SELECT x FROM together ORDER BY n") == cluster.sql("SELECT x FROM apart ORDER BY n")
+
+
+def test_Q03_a_number_among_texts_is_refused_as_it_is_alone(up):
+    cluster = up(FLAGS)
+    cluster.sql("CREATE TABLE t (x VARCHAR)")
+    for values in ["(90210)", "('01234'), (90210)", "(90210), ('01234')"]:
+        assert rows_or_refusal(cluster, f"INSERT INTO t VALUES {values}") is None
+    assert cluster.sql("SELECT x FROM t") == []
 
 
 @pytest.mark.parametrize(

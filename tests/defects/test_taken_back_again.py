@@ -9,7 +9,6 @@ from test_upkeep_and_restores import comes_about, files_of, lose_disks, table_st
 DAYS = "SELECT range AS id, DATE '2026-01-01' + range::INTEGER AS day FROM range(28)"
 
 
-@pytest.mark.xfail(reason="KD01: the restored table gets the retention of an earlier table of its name")
 def test_a_restore_takes_no_retention_from_a_table_that_was_dropped_before(up):
     cluster = up("--workers 1 --partitions 2")
     for table, has_forerunner in [("control", False), ("events", True)]:
@@ -29,7 +28,6 @@ def test_a_restore_takes_no_retention_from_a_table_that_was_dropped_before(up):
         assert "3 days" not in json.dumps(cluster.sql(f"DESCRIBE {table}"))
 
 
-@pytest.mark.xfail(reason="KD02: the earlier version keeps the dead worker in the cluster")
 def test_a_dead_worker_leaves_once_its_rows_are_given_up(up):
     seconds = {"history": 2, "versions": 3000, "away": 1}
     flags = " ".join(f"--coordinator-flag=--{name}-seconds={value}" for name, value in seconds.items())
@@ -89,7 +87,6 @@ FIRST_FILES = {
 }
 
 
-@pytest.mark.xfail(reason="KD04: sync looks for its rows by columns that the table lacks")
 @pytest.mark.parametrize("kind", FIRST_FILES)
 def test_a_first_sync_fills_a_table_that_was_made_for_it(up, kind):
     cluster, (name, text, flags) = up("--workers 1 --partitions 2"), FIRST_FILES[kind]
@@ -101,7 +98,6 @@ def test_a_first_sync_fills_a_table_that_was_made_for_it(up, kind):
         assert cluster.sql(f"SELECT id, v FROM {table}") == [[1, 2]]
 
 
-@pytest.mark.xfail(reason="KD05: one change that the table has already is taken for a sign of a copy")
 def test_a_feed_may_overlap_the_snapshot_that_its_table_began_with(up):
     cluster = up("--workers 1 --partitions 2")
     (folder := cluster.folder / "feed").mkdir()
