@@ -19,9 +19,10 @@ PYTEST = scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && $(PYTHON) -m
 AT_ONCE := --no-print-directory $(if $(IS_LARGE),--jobs --output-sync)
 # The build is the critical path, and leaves most cores idle in its second half.
 timed-lint-rust: CONFINED = nice -n 19
-# The steps that test, in the order in which they start, each with its cores out of 32. The first two have the whole
+timed-lint-python: timed-tools
+# The steps that test, in the order in which they start, each with its cores out of 32. The last two have the whole
 # machine, since a node's threads follow its cores, and they judge what all those threads use.
-STEPS := faults:32 serial:32 defects:18 short:14 long:14 clients:10 judge:4 wide:10 side-files:7 dealt:7 projections:7
+STEPS := defects:18 short:14 clients:10 judge:4 long:14 side-files:7 dealt:7 wide:10 projections:7 serial:32 faults:32
 TIMES := target/test-times
 LOGS := target/test-logs
 WAITS := target/test-waits
@@ -101,8 +102,8 @@ test:
 # A step that fails stops no later test.
 test-steps: export BALLPARK_WAITS = $(CURDIR)/$(WAITS)
 test-steps:
-	@$(MAKE) $(AT_ONCE) timed-tools timed-lint-rust timed-build-tests
-	@scripts/run-steps $(TIMES) $(LOGS) $(STEPS:%=test-%) lint-python:4
+	@$(MAKE) $(AT_ONCE) timed-lint-python timed-lint-rust timed-build-tests
+	@scripts/run-steps $(TIMES) $(LOGS) $(STEPS:%=test-%)
 
 timed-%: SHELL := bash
 timed-%:
