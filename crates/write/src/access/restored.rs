@@ -55,8 +55,8 @@ fn is_in_use(name: &str, now: &Snapshot) -> bool {
 
 /// dbt sets a model's last build aside under such a name, and drops it. The grants that stay there are only those that the model
 /// once had, and nobody has closed anything.
-fn is_last_build(name: &str, now: &Snapshot) -> bool {
-    name.ends_with("__dbt_backup") && !now.has_relation(name)
+fn is_last_build(name: &str, model: &str, now: &Snapshot) -> bool {
+    name.strip_suffix("__dbt_backup").is_some_and(|stem| model.starts_with(stem)) && !now.has_relation(name)
 }
 
 fn last_name(id: u64, now: &Snapshot) -> Option<&str> {
@@ -101,12 +101,12 @@ impl Writes {
                 false => Vec::new(),
             };
             let mut sources = Vec::from_iter(
-                [backed_up.name]
+                [backed_up.name.clone()]
                     .into_iter()
-                    .chain(since.filter(|it| !is_last_build(it, &now)).map(String::from)),
+                    .chain(since.filter(|it| !is_last_build(it, &backed_up.name, &now)).map(String::from)),
             );
             sources.dedup();
-            let doubtful = doubtful.into_iter().filter(|it| !is_last_build(it, &now));
+            let doubtful = doubtful.into_iter().filter(|it| !is_last_build(it, &backed_up.name, &now));
             let bounds = sources.iter().chain(doubtful).map(|it| access.audience_of(it));
             let audience = bounds.fold(backed_up.readers.clone(), |all, it| narrowed(&all, &it));
             let (before, mut narrowed_to) = (access.audience_of(&name), None);
