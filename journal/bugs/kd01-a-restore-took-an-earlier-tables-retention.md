@@ -8,6 +8,6 @@
 
 **Cause.** `belongings_after` in crates/catalog/src/past/state.rs takes the table that was last dropped under the name for its last bearer. A later one may have left the name by a renaming.
 
-**Fix.** Open.
+**Fix.** [A restore no longer looks to another table of the name](a-restore-revived-a-retention.md): it keeps the table's own retention, or has none.
 
 **Test.** `KD01` in tests/defects/test_taken_back_again.py.

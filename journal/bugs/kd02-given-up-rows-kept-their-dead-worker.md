@@ -8,6 +8,8 @@
 
 **Cause.** Files that are given up become files of an earlier version, and `scarce_orphans` in crates/replication/src/upkeep/dismiss.rs keeps a silent worker that may have one.
 
-**Fix.** Open.
+**Fix.** A retiring worker that is silent stays for the files of earlier versions for at most 15 times `--away-seconds`.
+
+**Cost.** After that it leaves, even with a version's last copy.
 
 **Test.** `KD02` in tests/defects/test_taken_back_again.py.

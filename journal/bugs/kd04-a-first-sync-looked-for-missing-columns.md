@@ -8,6 +8,6 @@
 
 **Cause.** `require_unseen_rows` in crates/ballpark/src/client/load/sync.rs compares every column of the files. Since the fix of KB06, an error of that query fails the command.
 
-**Fix.** Open.
+**Fix.** No search is made for an upsert, and one that names a column which the table lacks finds nothing.
 
 **Test.** `KD04` in tests/defects/test_taken_back_again.py.

@@ -8,6 +8,6 @@
 
 **Cause.** dbt-postgres cuts a name so that it has 63 characters with `__dbt_tmp` or `__dbt_backup`. `opens` and `narrowing_for` in crates/catalog/src/exposure.rs expect the whole name before the suffix.
 
-**Fix.** Open.
+**Fix.** With [what the first fixes of rights missed](what-the-first-fixes-of-rights-missed.md).
 
 **Test.** `KE01` in tests/defects/test_renamed_and_restored.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `restore_readers` in crates/write/src/access/restored.rs follows a table by its id, through its kept versions alone.
 
-**Fix.** Open.
+**Fix.** With [what the first fixes of rights missed](what-the-first-fixes-of-rights-missed.md).
 
 **Test.** `KE03` in tests/defects/test_renamed_and_restored.py.

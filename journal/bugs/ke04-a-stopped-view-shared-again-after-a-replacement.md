@@ -8,6 +8,6 @@
 
 **Cause.** `column_ids_of` in crates/catalog/src/view.rs has the ids only for the table that the view was pinned to, and nothing records that the view had stopped.
 
-**Fix.** Open.
+**Fix.** With [what the first fixes of rights missed](what-the-first-fixes-of-rights-missed.md).
 
 **Test.** `KE04` in tests/defects/test_renamed_and_restored.py.

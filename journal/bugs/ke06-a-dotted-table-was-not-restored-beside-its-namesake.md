@@ -8,6 +8,6 @@
 
 **Cause.** `restore_from` in crates/ballpark/src/client/backup/restore.rs asks for the stored name's schema, and the server reads that as a user's spelling.
 
-**Fix.** Open.
+**Fix.** With [what the first fixes of rights missed](what-the-first-fixes-of-rights-missed.md).
 
 **Test.** `KE06` in tests/defects/test_dotted_names.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `restore_readers` in crates/write/src/access/restored.rs follows the table to `NAME__dbt_backup`. That name keeps the grants of the first build that used it, and no later grant reaches them.
 
-**Fix.** Open.
+**Fix.** With [what the first fixes of rights missed](what-the-first-fixes-of-rights-missed.md).
 
 **Test.** `KE08` in tests/defects/test_closed_too_far.py.

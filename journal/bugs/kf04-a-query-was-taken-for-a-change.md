@@ -8,6 +8,6 @@
 
 **Cause.** `ONLY_READS` in python/ballpark/_client.py gives up at a nested comment. That only cost a retry until `_send_once` began to keep the result of whatever it does not match.
 
-**Fix.** Open.
+**Fix.** With [Python's changes](python-ran-a-change-at-each-asking.md).
 
 **Test.** `KF04` in tests/defects/test_fixes_of_ids.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `_send_once` in python/ballpark/_client.py counts every `unreachable` as in doubt, though `_send` knows which never began.
 
-**Fix.** Open.
+**Fix.** With [Python's changes](python-ran-a-change-at-each-asking.md).
 
 **Test.** `KF05` in tests/defects/test_fixes_of_ids.py.

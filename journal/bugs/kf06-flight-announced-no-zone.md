@@ -8,6 +8,6 @@
 
 **Cause.** In crates/server/src/flight.rs the rows go through `sent_columns`, and the schema that `describe` announces does not.
 
-**Fix.** Open.
+**Fix.** The schema that a statement announces has the zones that its rows have.
 
 **Test.** `KF06` in tests/defects/test_fixes_of_ids.py.

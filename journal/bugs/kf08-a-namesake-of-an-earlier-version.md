@@ -8,6 +8,6 @@
 
 **Cause.** In crates/sql/src/qualify.rs such a table is an item with no schema. So crates/sql/src/shadowed.rs never finds `public.t`, and lets the column pass though it has met a namesake.
 
-**Fix.** Open.
+**Fix.** `sql/shadowed` counts the items of that name on a column's way out, and refuses at the second, whether or not either is known as the stored table.
 
 **Test.** `KF08` in tests/defects/test_fixes_of_ids.py.

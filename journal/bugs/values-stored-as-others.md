@@ -12,5 +12,6 @@ column's type was guessed, so both hold for declared columns too. What is comput
 
 **Test.** `JU04` in `tests/defects/test_first_week.py`, and `test_clauses.py`. A case of `sql/types.sql` stored 1.50 as a text and 2.5 as an integer, and now casts the one and has a whole other.
 One in `test_session_zone.py` now casts the instant that it stores as a text.
+The case `postcode` of `Q03`, in `test_sql.py`, stored 90210 as a text, which this fix refuses. It casts the number, and a test beside it holds that a bare one is refused among texts as it is alone.
 
 **Cost.** A program that counts on either must cast or round.
