@@ -6,9 +6,9 @@ A model tester tried them on real processes, on three builds, beside the last re
 
 | Id | What | In the last release |
 |---|---|---|
-| [KF01](../bugs/kf01-a-backup-forgot-its-statements.md) | After a restore from a backup, a `DROP` or a replacement runs again under its id. | Yes |
-| [KF02](../bugs/kf02-the-history-wanted-a-second-zone.md) | The query history stops while the other zone's disks are read-only. | No |
-| [KF03](../bugs/kf03-replies-filled-the-catalog.md) | A reader's statement ids fill the catalog. | No |
+| [KF01](../bugs/a-statement-ignored-its-id.md) | After a restore from a backup, a `DROP` or a replacement runs again under its id. | Yes |
+| [KF02](../bugs/a-statement-ignored-its-id.md) | The query history stops while the other zone's disks are read-only. | No |
+| [KF03](../bugs/a-statement-ignored-its-id.md) | A reader's statement ids fill the catalog. | No |
 | [KF04](../bugs/kf04-a-query-was-taken-for-a-change.md) | Python keeps the answer of a query behind a nested comment. | No |
 | [KF05](../bugs/kf05-a-change-that-reached-nobody.md) | Python counts a refused connection as a change that was sent. | No |
 | [KF06](../bugs/kf06-flight-announced-no-zone.md) | ADBC cannot select an instant over Flight SQL. | No |

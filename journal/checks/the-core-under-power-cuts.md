@@ -9,17 +9,17 @@ It found 13 bugs. None needs a fault, and the faults showed no new one.
 |---|---|---|
 | KA01 | Loss | [Concurrent upserts that select from their own table lose updates](../bugs/an-upsert-lost-updates-of-its-own-table.md). |
 | KA02 | Loss | [A retention of 47 hours deletes rows of 25 hours](../bugs/a-retention-dropped-its-hours.md). |
-| KA03 | Wrong answer | [A restore across a replacement forgets load ids](../bugs/a-restore-forgot-the-ids-of-a-replacement.md). |
-| KA04 | Loss | [`DROP TABLE` ignores its id](../bugs/a-drop-ignored-its-id.md). The manual promises ids only for a change of rows. |
-| KA05 | Other | [A repeat fails though the statement took effect](../bugs/a-repeat-was-planned-before-its-id-was-sought.md). |
-| KA06 | Wrong answer | [Upserted files count in the order given](../bugs/upserted-files-in-the-order-given.md), not in that of their names. |
+| KA03 | Wrong answer | [A restore across a replacement forgets load ids](../bugs/ids-and-restores.md). |
+| KA04 | Loss | [`DROP TABLE` ignores its id](../bugs/a-statement-ignored-its-id.md). The manual promises ids only for a change of rows. |
+| KA05 | Other | [A repeat fails though the statement took effect](../bugs/a-statement-ignored-its-id.md). |
+| KA06 | Wrong answer | [Upserted files count in the order given](../bugs/loads-that-erased-unasked.md), not in that of their names. |
 | KA07 | Wrong answer | [An `ASOF JOIN` with ties has other rows at each reading](../bugs/an-asof-join-had-other-rows-at-each-reading.md). |
 | KA08 | Wrong answer | [Its estimates miss its exact answer](../bugs/an-asof-joins-estimates-missed-its-second-pass.md). |
 | KA09 | Wrong answer | [A total of floats differs between its uses](../bugs/a-total-of-floats-differed-between-uses.md). |
 | KA10 | Wrong answer | [`ANY_VALUE` is the least value in estimates only](../bugs/any-value-was-the-least-in-estimates.md). |
 | KA11 | Wrong answer | [Tied first rows differ in the second pass](../bugs/tied-first-rows-differed-in-the-second-pass.md). |
-| KA12 | Loss | [A `MERGE` that reads a random view in a `WHEN` stores NULLs](../bugs/a-merge-drew-its-condition-for-each-column.md). |
-| KA13 | Wrong answer | [Some expressions draw `random()` twice](../bugs/random-values-that-were-drawn-twice.md). |
+| KA12 | Loss | [A `MERGE` that reads a random view in a `WHEN` stores NULLs](../bugs/a-random-value-was-copied.md). |
+| KA13 | Wrong answer | [Some expressions draw `random()` twice](../bugs/a-random-value-was-copied.md). |
 
 KA03 to KA06 were earlier testers' leads. KA08, KA10 and KA11 share a cause.
 

@@ -7,14 +7,14 @@ The tests are in tests/defects/test_upkeep_and_restores.py. Each has a control, 
 
 | Id | Kind | What happens |
 |---|---|---|
-| KC01 | Lost data | [A restore confirms a stale counted day](../bugs/a-restore-confirmed-a-stale-counted-day.md), and deletes rows that the original holds. |
+| KC01 | Lost data | [A restore confirms a stale counted day](../bugs/a-restore-confirmed-a-stale-day.md), and deletes rows that the original holds. |
 | KC02 | Lost data | [Compaction moves old rows into one zone](../bugs/compaction-moved-rows-into-one-zone.md) while the other is down. |
 | KC07 | Lost data | [The sweep removes a returning zone's copies](../bugs/the-sweep-emptied-a-returning-zone.md). |
-| KC03 | Data at risk | [A load goes to one zone](../bugs/a-read-only-zone-was-passed-over.md) while the other's disks are read-only. |
-| KC05 | Data at risk | [A dropped table's last copy waits for rebalancing](../bugs/a-last-copy-waited-for-rebalancing.md). |
-| KC04 | Other | [A nearly full disk takes a version from its reader](../bugs/a-full-disk-took-a-version-from-its-reader.md). |
+| KC03 | Data at risk | [A load goes to one zone](../bugs/a-slow-zone-was-passed-over.md) while the other's disks are read-only. |
+| KC05 | Data at risk | [A dropped table's last copy waits for rebalancing](../bugs/kept-files-that-were-not-repaired.md). |
+| KC04 | Other | [A nearly full disk takes a version from its reader](../bugs/a-version-swept-under-its-reader.md). |
 | KC06 | Other | [A backup does not check its earlier versions' files](../bugs/a-backup-passed-over-a-damaged-version.md). |
-| KC08 | Other | [A backup to `gcs://` stays on the local disk](../bugs/a-backup-to-an-unknown-url-stayed-local.md). |
+| KC08 | Other | [A backup to `gcs://` stays on the local disk](../bugs/a-backup-to-a-misspelt-store.md). |
 | KC09 | Other | [A retention cannot free a full disk](../bugs/a-retention-could-not-free-a-full-disk.md). |
 | KC10 | Other | [A table's status hides that its rows have no copy](../bugs/a-tables-status-hid-its-lost-rows.md). |
 | KC11 | Other | [A rolling restart undoes a retirement](../bugs/a-rolling-restart-undid-a-retirement.md). |
