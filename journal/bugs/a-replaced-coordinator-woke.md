@@ -52,7 +52,7 @@ has three workers ask that one for its folder. So the second does not start whil
 
 **Test.** `test_FD11_one_that_reaches_no_worker_*`, and `test_RF05_a_replacement_that_reaches_only_the_workers_*`.
 
-**Cost.** No `SHOW` or `DESCRIBE` on an embedded catalog while every worker is down. A start takes up to 1.2 s more beside a paused coordinator.
+**Cost.** No `SHOW` or `DESCRIBE` on an embedded catalog while every worker is down, unless it was started with `--trust-catalog`. The first form of the fix refused that too, which `rollback::a_cold_start_serves_nobody_*` caught. A start takes up to 1.2 s more beside a paused coordinator.
 
 **What is left.** The old one still answers with workers that are cut off with it, since a lease would break the third promise. `pg_catalog` and the console's list ask no worker, since drivers read the first to connect.
 A replacement could instead wait until every worker has been told of it, or is named as lost. That was not built.

@@ -108,7 +108,7 @@ class Feed:
                 try:
                     write(next(numbers))
                     self.acknowledged.append(time.monotonic())
-                except (Refused, OSError, AssertionError) as error:
+                except Exception as error:  # noqa: BLE001
                     self.errors.append(str(error)[:200])
                     time.sleep(0.2)
 

@@ -98,8 +98,12 @@ impl Metastore {
     }
 
     /// For a listing. A coordinator with an embedded catalog may have been replaced, and only a worker could tell it.
+    /// One that the operator has vouched for serves without them.
     pub async fn require_not_replaced(&self, asked: Instant) -> Result<()> {
-        if self.unchecked_read(asked).is_some() && self.catalog.folder().await.is_some() {
+        if !self.doubts.is_trusted()
+            && self.unchecked_read(asked).is_some()
+            && self.catalog.folder().await.is_some()
+        {
             return self.require_checked_read(asked).await;
         }
         Ok(())
