@@ -45,7 +45,7 @@ FUZZ_SECONDS ?= 3600
 QUICK_FLAGS := --profile quick --workspace --locked
 
 .PHONY: build check quick wheel tools lint lint-rust lint-python test build-tests test-long test-short test-clients
-.PHONY: python-tools test-steps $(addprefix test-,$(LAYOUTS)) test-serial test-wide test-slow test-apart test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
+.PHONY: python-tools test-steps $(addprefix test-,$(LAYOUTS)) test-serial test-wide test-slow test-defects test-faults test-judge test-superset test-monitoring bare-machine bare-wheel
 .PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-corrections bench-fairness bench-feed bench-import bench-joins bench-laying-out bench-load bench-lookup
 .PHONY: bench-usable bench-warming
 .PHONY: bench-bursts bench-by-value bench-everyday bench-limits bench-masks bench-pricing bench-questions bench-rounds bench-rows bench-scan bench-segments bench-trickle bench-workers fuzz
@@ -127,13 +127,9 @@ test-short:
 test-clients:
 	$(PYTEST) --numprocesses $(call runners,$(CORES) / 3,8) --dist loadfile tests/clients
 
-# These judge no time, and wait for half of theirs. They share their step's cores, since on two a worker has one thread, and so no races.
-test-defects:
-	$(PYTEST) --numprocesses $(call runners,$(CORES),2) --dist worksteal tests/defects -m "not apart and not wide and not speed and not slow"
-
 # Each runner keeps to two cores of its own.
-test-apart:
-	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "apart and not wide and not speed and not slow"
+test-defects:
+	$(PYTEST) --numprocesses $(call runners,$(CORES) / 2,7) --dist worksteal tests/defects -m "not wide and not speed and not slow"
 
 # And here to five.
 test-wide:
