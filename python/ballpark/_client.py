@@ -47,6 +47,8 @@ ONLY_READS = re.compile(
     r"(select|with|from|values|show|describe|desc|explain)\b",
     re.IGNORECASE,
 )
+#: A change that fails with another code, or that may be asked for again, has changed nothing.
+MAY_HAVE_CHANGED = ("outcome_unknown", "catalog_full", "unreachable")
 
 
 @dataclass(frozen=True)
@@ -55,6 +57,8 @@ class Loaded:
     snapshot: int
     #: A load with this id had been acknowledged before, so nothing was added.
     repeated: bool
+    #: The table has since been emptied, or restored to a version without those rows. Another id loads them again.
+    taken_out: bool = False
 
 
 class Client:
@@ -97,7 +101,7 @@ class Client:
         max_step: float | None = None,
         focus: tuple[str, Iterable[object]] | None = None,
     ) -> Query:
-        """A query, which runs when it is iterated or asked for an answer.
+        """A query, which runs when it is iterated or asked for an answer. A change runs only the first time.
 
         `parameters` are the values of `$1`, `$2` and so on. A list stands for its items, as in `IN $1`.
 
@@ -201,6 +205,9 @@ class Query:
         self._coordinators = client._coordinators
         self._embedded = client._embedded
         self._request = request
+        #: Of a change: whether it may have taken effect, and its last update once that is known.
+        self._is_sent = False
+        self._outcome: Update | None = None
 
     def __iter__(self) -> Generator[Update, None, None]:
         """Every update, up to the exact one. Leaving the loop cancels the query."""
@@ -242,6 +249,8 @@ class Query:
             raise
 
     def __repr__(self) -> str:
+        if self._is_sent:
+            return f"<Query, a change that has been sent: {self._request['sql']!r}>"
         return f"<Query, not run until it is iterated or asked for an answer: {self._request['sql']!r}>"
 
     def _ipython_display_(self) -> None:
@@ -254,6 +263,31 @@ class Query:
         return last
 
     def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
+        return self._send(request) if ONLY_READS.match(_past_comments(request["sql"])) else self._send_once(request)
+
+    def _send_once(self, request: dict[str, Any]) -> Generator[Update, None, None]:
+        """A change is sent again only if it is known to have changed nothing."""
+        if self._outcome:
+            yield self._outcome
+            return
+        if self._is_sent:
+            advice = "it may have taken effect, so look before you make a new query of it"
+            raise Error("outcome_unknown", f"this change has been sent already, and {advice}")
+        self._is_sent = True
+        try:
+            with closing(self._send(request)) as updates:
+                for update in updates:
+                    self._is_sent = update.state not in ("cancelled", "stopped")
+                    self._outcome = update if update.state == "exact" else None
+                    yield update
+        except Interrupted as interrupt:
+            self._is_sent = interrupt.committed is not False
+            raise
+        except Error as error:
+            self._is_sent = error.code in MAY_HAVE_CHANGED and not error.transient
+            raise
+
+    def _send(self, request: dict[str, Any]) -> Generator[Update, None, None]:
         if self._embedded:
             request = {**request, "sql": self._embedded.load_files_of(request["sql"])}
         repeatable = ONLY_READS.match(request["sql"])
@@ -317,6 +351,17 @@ class Query:
             raise Interrupted(self._coordinators.cancel_change(url, query_id, OUTAGE)) from None
 
 
+def _past_comments(sql: str) -> str:
+    """What follows the block comments that it begins with, which may hold others."""
+    depth, end = 0, 0
+    for mark in re.finditer(r"/\*|\*/", sql):
+        if depth == 0 and (mark[0] == "*/" or sql[end : mark.start()].strip()):
+            break
+        depth += 1 if mark[0] == "/*" else -1
+        end = mark.end() if depth == 0 else end
+    return sql[end:]
+
+
 def _read_updates(reply: HTTPResponse) -> Iterator[dict[str, Any]]:
     for line in reply:
         fields = json.loads(line)
@@ -349,8 +394,7 @@ def _parameter(value: Any) -> Any:
     if isinstance(value, datetime):
         if getattr(value, "nanosecond", 0) > 0:
             raise ValueError(NANOSECONDS)
-        naive = value.astimezone(timezone.utc).replace(tzinfo=None) if value.tzinfo else value
-        return {"type": "TIMESTAMP", "value": naive.isoformat()}
+        return {"type": "TIMESTAMP", "value": (value.astimezone(timezone.utc) if value.tzinfo else value).isoformat()}
     for kind, sql_type in [(int, "BIGINT"), (float, "DOUBLE"), (Decimal, "DECIMAL"), (date, "DATE")]:
         if isinstance(value, kind):
             return {"type": sql_type, "value": f"{value:f}" if kind is Decimal else str(value)}

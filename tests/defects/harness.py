@@ -10,6 +10,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
@@ -17,7 +18,11 @@ from pathlib import Path
 
 import duckdb
 
-BINARY = str(Path(os.environ.get("BALLPARK_BINARY", Path(__file__).parents[2] / "target/release/ballpark")).resolve())
+sys.path.append(str(Path(__file__).parents[1]))
+from waits import record, within
+
+ROOT = Path(__file__).parents[2]
+BINARY = str(Path(os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")).resolve())
 
 
 class Refused(Exception):
@@ -32,7 +37,8 @@ class Cluster:
     """`flags` go to `ballpark cluster up`, and `variables` to every node."""
 
     def __init__(self, folder, flags, **variables):
-        self.folder, self.variables = Path(folder), variables
+        self.folder = Path(folder)
+        self.variables = {"BALLPARK_TEST_HOLD": str(self.folder / "hold"), **variables}
         self.folder.mkdir(parents=True, exist_ok=True)
         self.dir = self.folder / "cluster"
         self.duckdb = duckdb.connect(config={"threads": 2, "memory_limit": "4GB"})
@@ -42,7 +48,8 @@ class Cluster:
 
     def manage(self, verb, *words):
         command = [BINARY, "cluster", verb, "--dir", self.dir, *words]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=180, env={**os.environ, **self.variables})
+        with within(180):
+            done = subprocess.run(command, capture_output=True, text=True, timeout=180, env={**os.environ, **self.variables})
         assert done.returncode == 0, done.stderr
         described = json.loads((self.dir / "cluster.json").read_text())
         self.urls, self.token, self.tokens = described["urls"], described["token"], described["tokens"]
@@ -88,6 +95,13 @@ class Cluster:
     def resume(self, name):
         os.kill(self.nodes[name]["pid"], signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def holding_queries(self, beyond=0):
+        """Meanwhile a query with estimates reads no further once it has read more than that share."""
+        (self.folder / "hold").write_text(str(beyond))
+        yield
+        (self.folder / "hold").unlink()
+
     def start(self, name):
         self.manage("start", name)
 
@@ -101,7 +115,9 @@ class Cluster:
         variables = {**os.environ, "BALLPARK_URL": ",".join(self.urls), "BALLPARK_TOKEN": token or self.token}
         variables.update(options.pop("env", {}))
         command = [BINARY, *map(str, words)]
+        began = time.monotonic()
         done = subprocess.run(command, env=variables, capture_output=True, text=True, timeout=timeout, **options)
+        record(began, timeout)
         assert not check or done.returncode == 0, done.stderr
         return done
 
@@ -134,6 +150,7 @@ class Cluster:
             for line in reply:
                 yield json.loads(line)
                 assert time.monotonic() < deadline, f"no end after {seconds} s: {line[:400]}"
+        record(deadline - seconds, seconds)
 
     def last(self, sql, **options):
         *_, update = self.updates(sql, **options)
@@ -173,6 +190,7 @@ def eventually(condition, seconds=60, every=0.1):
     while not (outcome := condition()):
         assert time.monotonic() < deadline, f"it did not come about in {seconds} s"
         time.sleep(every)
+    record(deadline - seconds, seconds)
     return outcome
 
 

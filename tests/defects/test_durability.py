@@ -701,7 +701,7 @@ def test_D18_a_replacement_can_be_undone_after_the_old_workers_have_retired(up):
     """The two workers that have the replaced rows are retired in favour of two new ones."""
     cluster = up("--workers 2 --copies 2")
     cluster.load("t", ids(0, 1000))
-    cluster.run("load", "t", parquet(cluster, "empty.parquet", ids(0, 0)), "--replace", "--load-id", "mistake")
+    cluster.run("load", "t", parquet(cluster, "empty.parquet", ids(0, 0)), "--replace-where=TRUE", "--load-id", "mistake")
     for name in ("worker-0", "worker-1"):
         cluster.manage("add")
         cluster.run("retire", name)

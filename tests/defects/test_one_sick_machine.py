@@ -4,7 +4,6 @@ import json
 import shutil
 import subprocess
 import threading
-import time
 from contextlib import closing, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -16,6 +15,7 @@ from test_full_catalog import alone
 from test_liveness import cut  # noqa: F401
 from test_sick_disks import disk_faults, faulty, folder, ids, segments, status, workers  # noqa: F401
 from test_silent_coordinators import connect, files
+from waits import within
 
 
 def listed(cluster):
@@ -119,7 +119,7 @@ def test_the_rows_of_an_open_transaction_outlive_the_disks_that_they_were_writte
 def test_a_retiring_worker_that_is_away_stays_while_it_has_the_last_copies_for_an_undo(up):
     cluster = up("--workers 5 --copies 1 --partitions 16 --layout fixed --coordinator-flag=--away-seconds=1")
     cluster.load("t", ids(0, 300_000), "--shard-key id")
-    cluster.load("t", ids(0, 0), "--replace --load-id bad")
+    cluster.load("t", ids(0, 0), "--replace-where=TRUE --load-id bad")
     assert segments(cluster, "worker-4")
     cluster.manage("add")
     cluster.run("retire", "worker-4")
@@ -221,12 +221,11 @@ def test_changes_end_beside_a_worker_whose_large_packets_are_lost(cut, up):  # n
     for end in "dport", "sport":
         rule = f"add rule inet t cuts tcp {end} {cluster.nodes['worker-1']['port']} meta length > 1400 drop"
         subprocess.run(["nft", rule], check=True)
-    began = time.monotonic()
-    cluster.load("t", ids(300_000, 600_000))
-    cluster.both("UPDATE t SET kind = 7 WHERE id % 3 = 0")
-    cluster.both("CREATE TABLE u AS SELECT * FROM t")
-    cluster.check("SELECT COUNT(*), SUM(kind) FROM u")
-    assert time.monotonic() - began < 60
+    with within(60):
+        cluster.load("t", ids(300_000, 600_000))
+        cluster.both("UPDATE t SET kind = 7 WHERE id % 3 = 0")
+        cluster.both("CREATE TABLE u AS SELECT * FROM t")
+        cluster.check("SELECT COUNT(*), SUM(kind) FROM u")
     subprocess.run(["nft", "flush chain inet t cuts"], check=True)
     eventually(lambda: status(cluster)["workers"][1]["up"])
 

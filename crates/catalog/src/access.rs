@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::exposure::narrowed;
 use crate::names::{PUBLIC_SCHEMA, all_tables_in, personal_schema_of, schema_granted_by, schema_grants_of};
 use crate::privileges::{WriteGrant, Writers};
 use crate::revision::{is_staged_by_a_load, staged_for};
@@ -25,7 +26,7 @@ pub const QUERY_HISTORY: &str = "query_history";
 const MOST_SAVED_BYTES_EACH: usize = 256 << 10;
 const LARGEST: &str = "\n-- ballpark.saved.largest ";
 
-type Grantees = BTreeSet<String>;
+pub type Grantees = BTreeSet<String>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Access {
@@ -70,11 +71,13 @@ pub struct SavedQuery {
     pub until: Option<f64>,
     /// How many groups `until` is about: a number, or `all`.
     pub largest: Option<String>,
+    /// The rest of its rule for stopping, as one line of JSON.
+    pub rule: Option<String>,
     /// The group that sees it too.
     pub team: Option<String>,
 }
 
-/// Catalogs and backups have no field for `largest`, so it is a comment after the SQL, as a view's origin is. The comment is
+/// Catalogs and backups have no field for `largest` and `rule`, so they are a comment after the SQL, as a view's origin is. The comment is
 /// written even if it is blank, so that none of the user's own is taken for it.
 #[derive(Serialize, Deserialize)]
 struct StoredQuery {
@@ -86,16 +89,18 @@ struct StoredQuery {
 }
 
 impl From<SavedQuery> for StoredQuery {
-    fn from(SavedQuery { owner, name, sql, until, largest, team }: SavedQuery) -> Self {
-        Self { owner, name, sql: format!("{sql}{LARGEST}{}", largest.unwrap_or_default()), until, team }
+    fn from(SavedQuery { owner, name, sql, until, largest, rule, team }: SavedQuery) -> Self {
+        let rule = rule.map_or(String::new(), |rule| format!("\t{rule}"));
+        Self { owner, name, sql: format!("{sql}{LARGEST}{}{rule}", largest.unwrap_or_default()), until, team }
     }
 }
 
 impl From<StoredQuery> for SavedQuery {
     fn from(StoredQuery { owner, name, sql, until, team }: StoredQuery) -> Self {
         let (sql, largest) = sql.rsplit_once(LARGEST).unwrap_or((&sql, ""));
-        let largest = (!largest.is_empty()).then(|| largest.into());
-        Self { owner, name, sql: sql.into(), until, largest, team }
+        let (largest, rule) = largest.split_once('\t').unwrap_or((largest, ""));
+        let [largest, rule] = [largest, rule].map(|it| (!it.is_empty()).then(|| it.into()));
+        Self { owner, name, sql: sql.into(), until, largest, rule, team }
     }
 }
 
@@ -119,7 +124,7 @@ pub enum AccessChange {
     },
     /// Whatever this cluster has already been told stands.
     Restore(BackedUpAccess),
-    /// Closes each of these to all but its readers, unless it has been closed by name here.
+    /// Closes each of these to all but its readers, unless it has been closed by name here. It is only read, in earlier entries.
     RestoreReaders(BTreeMap<String, Grantees>),
     GrantWrites(WriteGrant),
     /// Gives or takes CREATE on the schemas that its `relations` stand for.
@@ -128,6 +133,10 @@ pub enum AccessChange {
         grantees: Vec<String>,
         gives: bool,
     },
+    /// Leaves each name only those of its readers who are of this audience.
+    Narrow(BTreeMap<String, Grantees>),
+    /// Gives the schema `public` grants apart from those on all tables. In an entry before this one, a grant on it is one on those.
+    SetPublicApart,
 }
 
 /// An [`Access`] as JSON can hold it, which has only text for keys, and no infinity.
@@ -206,6 +215,20 @@ impl BackedUpAccess {
         self.writers.named.extend(tables.map(|name| (name.clone(), own.of(name).clone())));
     }
 
+    /// Leaves each of its names only the readers that the name has in a cluster with these grants too.
+    pub fn narrow_to(&mut self, own: &Access) {
+        let mut own = own.clone();
+        self.schemas.keys().for_each(|schema| own.set_apart(schema));
+        for (name, readers) in &mut self.readers {
+            *readers = narrowed(readers, own.readers_of(name));
+        }
+    }
+
+    /// Of those tables of a schema that have no grants of their own.
+    pub fn readers_in(&self, schema: &str) -> &Grantees {
+        self.readers.get(&all_tables_in(schema)).unwrap_or(&self.default_readers)
+    }
+
     /// The names that are closed, whether or not anything bears them, each with its readers.
     pub fn closed(&self) -> impl Iterator<Item = (&String, &Grantees)> {
         self.readers.iter().filter(|(_, readers)| !readers.contains(PUBLIC))
@@ -214,7 +237,8 @@ impl BackedUpAccess {
 
 impl SavedQuery {
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.name.len() + self.sql.len() + self.team.as_ref().map_or(0, String::len)
+        let optional = [&self.team, &self.rule].into_iter().flatten().map(String::len).sum::<usize>();
+        size_of::<Self>() + self.name.len() + self.sql.len() + optional
     }
 }
 
@@ -241,13 +265,17 @@ impl Access {
         if personal_schema_of(relation).is_some() {
             return &NOBODY;
         }
-        let of_schema = || self.readers.get(&schema_grants_of(relation)?);
+        let of_schema = || schema_grants_of(relation).find_map(|it| self.readers.get(&it));
         self.named_readers(relation).or_else(of_schema).unwrap_or(&self.default_readers)
     }
 
     /// A new schema starts from the grants on all tables, unless its name has some from before.
     pub(crate) fn add_schema(&mut self, name: &str, creators: Grantees) {
         self.schemas.creators.entry(name.into()).or_insert(creators);
+        self.set_apart(name);
+    }
+
+    fn set_apart(&mut self, name: &str) {
         self.readers.entry(all_tables_in(name)).or_insert_with(|| self.default_readers.clone());
         self.writers.named.entry(all_tables_in(name)).or_insert_with(|| self.writers.default.clone());
     }
@@ -270,7 +298,9 @@ impl Access {
 
     /// A staging table has the readers of the table that it is for. One that is only named like that may have its own.
     fn named_readers(&self, relation: &str) -> Option<&Grantees> {
-        let relation = crate::tombstones_owner(relation).unwrap_or(relation);
+        let relation = crate::tombstones_owner(staged_for(relation))
+            .or(crate::tombstones_owner(relation))
+            .unwrap_or(relation);
         let own = self.readers.get(relation).filter(|_| !is_staged_by_a_load(relation));
         own.or_else(|| self.readers.get(staged_for(relation)))
     }
@@ -314,36 +344,11 @@ impl Access {
         }
     }
 
-    /// Grants outlive their tables, so those of the new name may have been meant for another.
-    pub fn require_no_new_readers(&self, old: &str, new: &str) -> Result<()> {
-        let (Some(now), Some(then)) = (self.named_readers(old), self.readers.get(new)) else { return Ok(()) };
-        if now.contains(PUBLIC) || then.is_subset(now) {
-            return Ok(());
-        }
-        let what = format!("the name {new} has grants of its own, to some who may not read {old}");
-        Err(Error::user(
-            Code::BadRequest,
-            format!("{what}; revoke those, or grant them {old} first, as SHOW GRANTS has them"),
-        ))
-    }
-
-    /// The changes that leave a new table only those of its name's readers who may read all its `sources`.
-    pub fn closing_copy<'a>(
-        &self,
-        copy: &str,
-        sources: impl IntoIterator<Item = &'a String>,
-    ) -> Vec<AccessChange> {
-        let before = self.readers_of(copy);
-        let all = sources.into_iter().map(|source| self.readers_of(source)).chain([before]);
-        let closed = all.filter(|readers| !readers.contains(PUBLIC)).cloned();
-        let Some(after) = closed.reduce(|a, b| &a & &b) else { return Vec::new() };
-        let changes = [(before - &after, false), (&after - before, true)].into_iter();
-        let grant = |(grantees, may_read)| AccessChange::Grant {
-            relations: vec![copy.into()],
-            grantees: Vec::from_iter(grantees),
-            may_read,
-        };
-        changes.filter(|(grantees, _)| !grantees.is_empty()).map(grant).collect()
+    /// What must come before a change that names the schema `public`, or it would reach the schemas to come.
+    pub(crate) fn setting_public_apart(&self, change: &AccessChange) -> Option<AccessChange> {
+        let public = all_tables_in(PUBLIC_SCHEMA);
+        let is_apart = self.readers.contains_key(&public) && self.writers.named.contains_key(&public);
+        (change.names()?.0.contains(&public) && !is_apart).then_some(AccessChange::SetPublicApart)
     }
 
     pub fn check(&self, change: &AccessChange) -> Result<()> {
@@ -368,7 +373,7 @@ impl Access {
                 };
                 for name in self.changed_by(relations, *may_read) {
                     let so_far = self.readers_of(&name).clone();
-                    match name == all_tables_in(PUBLIC_SCHEMA) {
+                    match name == all_tables_in(PUBLIC_SCHEMA) && !self.readers.contains_key(&name) {
                         true => edit(&mut self.default_readers),
                         false => edit(self.readers.entry(name).or_insert(so_far)),
                     }
@@ -404,6 +409,18 @@ impl Access {
             }
             AccessChange::Unsave { owner, name } => self.unsave(owner, name),
             AccessChange::Restore(backup) => self.restore(backup.clone()),
+            AccessChange::SetPublicApart => self.set_apart(PUBLIC_SCHEMA),
+            AccessChange::Narrow(audiences) => {
+                let wanted = audiences.iter().map(|(name, it)| (name, narrowed(self.readers_of(name), it)));
+                let mut wanted = Vec::from_iter(wanted);
+                // A table gets grants of its own only where those of its schema will not do.
+                wanted.sort_by_key(|(name, _)| schema_granted_by(name).is_none());
+                for (name, readers) in wanted {
+                    if *self.readers_of(name) != readers {
+                        self.readers.insert(name.clone(), readers);
+                    }
+                }
+            }
             AccessChange::RestoreReaders(closed) => {
                 for (name, readers) in closed {
                     if self.readers.get(name).is_none_or(|own| own.contains(PUBLIC)) {

@@ -14,7 +14,12 @@ impl Change {
     /// It is refused once less than this share of the spare room is left.
     pub(crate) fn spare_room_to_leave(&self) -> f64 {
         match self {
-            Self::Together(parts) => parts.iter().map(Self::spare_room_to_leave).fold(0.0, f64::max),
+            Self::Together(parts) => {
+                let changes = parts.iter().filter(|part| !matches!(part, Self::Statement(_)));
+                changes.map(Self::spare_room_to_leave).fold(0.0, f64::max)
+            }
+            // By itself it is of a statement that found nothing to do.
+            Self::Statement(_) => ONLY_ADDS,
             Self::Stamped(_, change) => change.spare_room_to_leave(),
             Self::Found { .. }
             | Self::ForgetVersions(_)
@@ -48,6 +53,7 @@ impl Change {
             Self::Write(_)
             | Self::Correct { .. }
             | Self::RestoreTombstones { .. }
+            | Self::PassOver { .. }
             | Self::Revert(_)
             | Self::Alter(_)
             | Self::Precedence { .. }
@@ -58,12 +64,14 @@ impl Change {
             | Self::FormerReplace { .. } => MAY_FREE_SOME,
             Self::CreateTable(_)
             | Self::CreateReserved { .. }
+            | Self::CreateTombstones(_)
             | Self::ReplaceTable(_)
             | Self::CreateView { .. }
             | Self::SetPrimaryKey { .. }
             | Self::Load { .. }
             | Self::Publish(_)
             | Self::Receipts { .. }
+            | Self::RestoreStatements(_)
             | Self::StashHistory { .. }
             | Self::Sweep { .. }
             | Self::Grow { .. }

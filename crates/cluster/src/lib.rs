@@ -32,11 +32,12 @@ pub use ballpark_replication::upkeep::{
 pub use ballpark_replication::upkeep::{UpkeepOptions, UpkeepStatus};
 pub use ballpark_write::access::history::{HistoryEntry, require_history_columns};
 pub use ballpark_write::access::{
-    Caller, Credential, Directory, Role, SnapshotId, TemporarySchema, TemporarySchemas, TokenUsers,
-    read_setting,
+    BackedUpReaders, Caller, Credential, Directory, ReadersToRestore, RestoredReaders, Role, SnapshotId,
+    Sources, TemporarySchema, TemporarySchemas, TokenUsers, read_setting,
 };
 pub use ballpark_write::backup::{BackedUpTable, Backup, FormerLoads, ReceiptsToRestore, ViewsToRestore};
 pub use ballpark_write::bucket::FilesToSave;
+pub use ballpark_write::deadline::overdue;
 pub use ballpark_write::keys::Upsert;
 pub use ballpark_write::load::{Import, LoadRequest, Publish, Replacing, Rows};
 pub use ballpark_write::transaction::{Draft, Effect, InTransaction};

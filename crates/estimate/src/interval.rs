@@ -23,6 +23,8 @@ use statrs::distribution::{ContinuousCDF, Normal};
 const FOR_STOPPING: f64 = 1.05;
 /// That is not enough while the variance rests on fewer pairs than this.
 const FEW_PAIRS: f64 = 32.0;
+/// The share of its misses that an interval keeps, so that the unluckiest cells of a stored order cover too.
+const FOR_ONE_ORDER: f64 = 0.75;
 /// Below this, counts are too lumpy for the allowance to shrink any further.
 const LEAST_CONFIDENCE: f64 = 0.8;
 
@@ -109,6 +111,12 @@ pub fn for_few_pairs(confidence: f64, pairs: u32) -> f64 {
     if share < 1.0 { 1.0 - (1.0 - confidence) * share } else { confidence }
 }
 
+/// The confidence to work with where ranges of a stored order are read. That order is the same for every seed, and fixes the totals
+/// of as few as 256 blocks, whose variance may be a fifth more than the rows' suggests.
+pub fn for_one_order(confidence: f64) -> f64 {
+    1.0 - (1.0 - confidence) * FOR_ONE_ORDER
+}
+
 /// A target is relative to the estimate. So near zero, a loose one would be met only by the estimates that have strayed
 /// from zero, whose intervals miss. This one takes nearly eight standard errors, however low the confidence is.
 pub fn loosest_target(confidence: f64) -> f64 {
@@ -185,6 +193,13 @@ mod tests {
             Evidence { variance, bound: 3.0 / fraction, ..AMPLE }.half_width(0.95).unwrap()
         };
         assert!((at(0.03).fraction_for(at(0.9).stated, 0.03) - 0.9).abs() < 1e-6);
+    }
+
+    /// The variance of 256 totals has a standard deviation of 9%.
+    #[test]
+    fn a_cell_of_a_stored_order_covers_though_its_variance_is_a_fifth_more_than_it_seems() {
+        let width = Evidence { freedom: 1e9, bound: 0.0, ..AMPLE }.half_width(for_one_order(0.95)).unwrap();
+        assert!(Normal::standard().cdf(width.stated / (1.2 * AMPLE.variance).sqrt()) >= 0.975);
     }
 
     #[test]

@@ -15,8 +15,8 @@ use itertools::Itertools;
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
 use super::{
-    asof, clauses, distinct_on, errors, grouping, lookalikes, marks, pivot, recursion, scopes, shorthand,
-    times, unions, unsupported, using, versions,
+    asof, clauses, distinct_on, draws, errors, grouping, lookalikes, marks, pivot, recursion, scopes,
+    shorthand, times, unheeded, unions, unsupported, using, versions,
 };
 use crate::dialect::{CELL, within_limit};
 use crate::literals;
@@ -328,7 +328,7 @@ impl VisitorMut for Prepare {
         }
         shorthand::label_cast(expr, self.labels_constants);
         flow(unsupported::in_expr(expr))?;
-        flow(shorthand::spell_out(expr))?;
+        flow(draws::without_copies(expr, shorthand::spell_out))?;
         match expr {
             Expr::Tuple(fields) => {
                 let computed = fields.iter().filter(|field| !is_constant(field)).count();
@@ -378,6 +378,9 @@ impl VisitorMut for Prepare {
         self.nested_queries += 1;
         self.heights.push(0);
         within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
+        if !self.is_stored {
+            flow(unheeded::in_query(query))?;
+        }
         literals::in_query(query);
         clauses::of_query(query);
         if self.nested_queries > 1 {
@@ -397,6 +400,9 @@ impl VisitorMut for Prepare {
                     self.selects += 1;
                     within(self.selects, MOST_SELECTS, "SELECTs")?;
                     if let SetExpr::Select(select) = other {
+                        if !self.is_stored {
+                            flow(unheeded::in_select(select))?;
+                        }
                         name_columns(select);
                         distinct_on::name_positions(select);
                         flow(asof::mark_in_select(select))?;
@@ -415,6 +421,9 @@ impl VisitorMut for Prepare {
         if let ast::TableFactor::NestedJoin { table_with_joins, .. } = table {
             flow(asof::mark_in_joins(table_with_joins))?;
         }
+        if !self.is_stored {
+            flow(unheeded::in_table(table))?;
+        }
         flow(unsupported::in_table(table))?;
         pivot::name_columns(table);
         flow(shorthand::spell_out_series(table))
@@ -422,6 +431,7 @@ impl VisitorMut for Prepare {
 
     /// Only now is it known to be shallow enough to walk.
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        flow(draws::require_no_tested_alias(select))?;
         flow(grouping::spell_out(select))?;
         flow(unsupported::in_select(select))
     }

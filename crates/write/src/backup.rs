@@ -7,8 +7,8 @@ use std::time::UNIX_EPOCH;
 use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{
     AccessChange, BackedUpAccess, Change, Definition, History, Origin, PUBLIC, QUERY_HISTORY,
-    RestoredReceipt, SchemaChange, Snapshot, Stored, Table, View, is_staged_by_a_load, is_temporary,
-    personal_schema_of, staging_name,
+    RestoredReceipt, Retention, SavedStatement, SchemaChange, Snapshot, Stored, Table, View,
+    is_staged_by_a_load, is_temporary, personal_schema_of, staging_name,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_lake::BackedUpSegment;
@@ -31,9 +31,15 @@ pub struct Backup {
     pub format: u32,
     pub cluster: uuid::Uuid,
     pub snapshot: u64,
-    /// When it was made, in seconds since 1970, by the clock of the command that made it. Older backups do not say.
+    /// When it was made, in seconds since 1970, by the later of the cluster's clock and the command's. Older backups do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made: Option<u64>,
+    /// The versions that its place kept beside it, since a store's listing may lack one. Older backups do not say.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub kept: BTreeSet<u64>,
+    /// Every other version up to this one had been pruned, whether or not its list was still there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pruned: Option<u64>,
     /// How many workers could copy its files side by side. No place's list has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub workers: Option<usize>,
@@ -65,6 +71,9 @@ pub struct Backup {
     pub closed: BTreeMap<String, BTreeSet<String>>,
     /// All the grants, and everybody's settings and saved queries.
     pub access: BackedUpAccess,
+    /// Those with an id that were no change of rows. They would otherwise take effect again if they were sent again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub statements: Vec<SavedStatement>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,7 +140,9 @@ impl Backup {
     /// How the id begins of a load that restores a table.
     pub const LOAD_ID: &str = "restored from a backup";
     pub const LIST_FILE: &str = "backup.json";
-    pub const FORMAT: u32 = 9;
+    /// The commands that read only 9 would remove files of the versions that a place keeps.
+    pub const FORMAT: u32 = 10;
+    pub const OLDEST_FORMAT: u32 = 9;
     /// The note of a restore is a staging table of this name, whose column is named after the backup.
     pub const UNFINISHED: &str = "unfinished restore";
 
@@ -167,6 +178,9 @@ impl Backup {
     }
 }
 
+/// Ends the receipt of a load whose rows are no longer in its table.
+const TAKEN_OUT: &str = " taken out";
+
 fn entry_of(stored: &Arc<Stored>) -> String {
     let map = stored.info.columns.map().map(|map| serde_json::json!(map).to_string());
     stored.files().map(|file| file.info.id.to_string()).chain(map).join(" ")
@@ -177,6 +191,13 @@ impl BackedUpTable {
         self.segments.iter().map(|entry| BackedUpSegment::parse(entry)).collect()
     }
 
+    /// The longest gap in its days that its retention passes.
+    pub fn max_gap(&self) -> i64 {
+        let retention =
+            self.retention.clone().map(|interval| Retention { interval, max_gap_days: self.max_gap_days });
+        Rule::of(retention.as_ref()).max_gap
+    }
+
     /// Its segments and their mask files, each once.
     pub fn file_ids(&self) -> Result<Vec<SegmentId>> {
         let files = self.segment_files()?.into_iter().flat_map(|it| it.masks.into_iter().chain([it.id]));
@@ -185,8 +206,8 @@ impl BackedUpTable {
 
     fn of(table: &Table, history: &History) -> Self {
         let (mut receipts, mut former) = (Vec::new(), Vec::<FormerLoads>::new());
-        for (RestoredReceipt { id, rows, digest }, then) in history.receipts_of(table.id) {
-            let receipt = format!("{id:x} {rows:x} {digest:x}");
+        for (RestoredReceipt { id, rows, digest, is_taken_out }, then) in history.receipts_of(table.id) {
+            let receipt = format!("{id:x} {rows:x} {digest:x}{}", if is_taken_out { TAKEN_OUT } else { "" });
             if let Some(then) = then {
                 match former.iter_mut().find(|it| it.table == *then) {
                     Some(loads) => loads.receipts.push(receipt.clone()),
@@ -383,7 +404,9 @@ impl Writes {
             format: Backup::FORMAT,
             cluster,
             snapshot: snapshot.version,
-            made: None,
+            made: UNIX_EPOCH.elapsed().ok().map(|it| it.as_secs()),
+            kept: BTreeSet::new(),
+            pruned: None,
             workers: Some(snapshot.workers.len()),
             witnessed: None,
             folders: BTreeSet::new(),
@@ -397,12 +420,14 @@ impl Writes {
                 .map(|(name, view)| (name.clone(), view.backed_up(snapshot)))
                 .collect(),
             access: snapshot.access.backed_up(),
+            statements: history.saved_statements(),
         }
     }
 
     pub async fn restore_access(&self, mut access: BackedUpAccess, caller: &Caller) -> Result<()> {
         let latest = self.catalog.latest().await?;
         access.spare(latest.tables.keys().filter(|name| *name != QUERY_HISTORY), &latest.access.writers);
+        access.narrow_to(&latest.access);
         let change = AccessChange::Restore(access);
         if caller.require_not_shut_out(&latest.access.after(&change)).is_err() {
             let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
@@ -418,17 +443,6 @@ impl Writes {
     pub async fn restore_owner(&self, table: &str, owner: String) -> Result<()> {
         let table_id = self.catalog.latest().await?.table(table)?.id;
         self.define(Change::Schema(SchemaChange::SetOwner { table_id, owner })).await
-    }
-
-    /// Takes some of a backup's `closed`.
-    pub async fn restore_readers(&self, mut closed: BTreeMap<String, BTreeSet<String>>) -> Result<()> {
-        let access = &self.catalog.latest().await?.access;
-        // A name that no grant has named may be closed here too, and gets no reader that it has not.
-        for (name, readers) in &mut closed {
-            let own = access.readers_of(name);
-            readers.retain(|reader| own.contains(PUBLIC) || own.contains(reader));
-        }
-        self.define(Change::Access(AccessChange::RestoreReaders(closed))).await
     }
 
     /// Comes after the grants, and before any table or view of the backup is made. Whatever the grants say, it closes the views
@@ -491,14 +505,22 @@ impl Writes {
             return Err(Error::user(Code::BadBackup, "the former columns of a table are damaged"));
         }
         let read = |text: &String| {
-            let (id, rows, digest) =
-                text.split(' ').map(|it| u128::from_str_radix(it, 16).ok()).collect_tuple()?;
-            Some(RestoredReceipt { id: id?, rows: rows?.try_into().ok()?, digest: digest? })
+            let is_taken_out = text.ends_with(TAKEN_OUT);
+            let (id, rows, digest) = text
+                .trim_end_matches(TAKEN_OUT)
+                .split(' ')
+                .map(|it| u128::from_str_radix(it, 16).ok())
+                .collect_tuple()?;
+            Some(RestoredReceipt { id: id?, rows: rows?.try_into().ok()?, digest: digest?, is_taken_out })
         };
         let receipts = receipts.iter().map(read).collect::<Option<_>>();
         let receipts =
             receipts.ok_or_else(|| Error::user(Code::BadBackup, "the receipt of a load is damaged"))?;
         self.define(Change::Receipts { load_id, receipts, former }).await
+    }
+
+    pub async fn restore_statements(&self, statements: Vec<SavedStatement>) -> Result<()> {
+        self.define(Change::RestoreStatements(statements)).await
     }
 
     pub async fn segment_file(&self, snapshot: u64, id: SegmentId) -> Result<Bytes> {

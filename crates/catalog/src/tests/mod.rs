@@ -2,7 +2,9 @@
 
 mod commits;
 mod embedded;
+mod ids;
 mod masks;
+mod mirror;
 mod parts;
 mod past;
 mod placement;

@@ -14,21 +14,24 @@ use super::commits::segment;
 use super::worker;
 use crate::history::{History, encode, encode_checkpoint};
 use crate::{
-    Allowance, Change, Definition, Moment, PlacedMask, Replacement, Revert, Snapshot, Stamp, Table, Tail,
-    Write, rules,
+    Allowance, Alteration, Change, Definition, Moment, PlacedMask, Replacement, Revert, Snapshot, Stamp,
+    Table, Tail, Write, rules, tombstones_name,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
+/// So many entries stay in the history.
+const KEPT: u64 = 12;
 
 /// A log whose entries are stamped by a clock of its own.
-struct Log {
-    history: History,
+pub struct Log {
+    pub history: History,
+    entries: Vec<(u64, Vec<u8>)>,
     time: Duration,
 }
 
 impl Log {
-    fn new() -> Self {
-        let mut log = Self { history: History::default(), time: 1000 * SECOND };
+    pub fn new() -> Self {
+        let mut log = Self { history: History::default(), entries: Vec::new(), time: 1000 * SECOND };
         log.commit("", Change::Found { cluster: 1, secret: [0; 32], partitions: 4, copies: 2 });
         log.commit("", Change::Join(vec![worker(0, 0), worker(2, 2)]));
         log.create();
@@ -43,17 +46,34 @@ impl Log {
         );
     }
 
-    fn now(&self) -> Arc<Snapshot> {
+    pub fn now(&self) -> Arc<Snapshot> {
         self.history.latest().clone()
     }
 
-    fn commit(&mut self, user: &str, change: Change) {
+    pub fn commit(&mut self, user: &str, change: Change) {
         rules::check(&self.history, &change).unwrap();
+        self.commit_unchecked(user, change);
+    }
+
+    pub fn commit_unchecked(&mut self, user: &str, change: Change) {
         let stamped = Change::Stamped(Stamp { time: self.time, user: Some(user.into()) }, change.into());
         let (version, record) = (self.now().version + 1, encode(&self.history.next_entry(stamped)).unwrap());
-        let tail =
-            Tail { oldest: version - 1, checkpoint: None, entries: vec![(version, record)], end: version };
+        self.entries.push((version, record.clone()));
+        let tail = Tail {
+            oldest: self.history.oldest().max(version.saturating_sub(KEPT)),
+            checkpoint: None,
+            entries: vec![(version, record)],
+            end: version,
+        };
         self.history = self.history.followed_by(&tail).unwrap();
+    }
+
+    /// From a checkpoint of an earlier version that is made now, and the entries after it.
+    pub fn restart_from(&mut self, oldest: u64) {
+        let Some((snapshot, lasting)) = self.history.checkpoint(oldest) else { return };
+        let (checkpoint, entries) = (encode_checkpoint(&snapshot, &lasting).ok(), self.entries.clone());
+        let tail = Tail { oldest, checkpoint, entries, end: self.now().version };
+        self.history = History::default().followed_by(&tail).unwrap();
     }
 
     /// From nothing but a checkpoint.
@@ -67,7 +87,7 @@ impl Log {
         bytes
     }
 
-    fn write(&self) -> Write {
+    pub fn write(&self) -> Write {
         Write::of(&self.now().tables["t"], self.now().version)
     }
 
@@ -96,7 +116,7 @@ impl Log {
         self.commit("", Change::Replace(merge));
     }
 
-    fn restore(&mut self, version: u64) {
+    pub fn restore(&mut self, version: u64) {
         let now = self.now();
         let mut revert = Revert::new("t", now.version_at("t", Moment::Version(version)).unwrap(), &now);
         let files = revert.tables(&now, 0).unwrap().remove(0).table.segments;
@@ -161,8 +181,31 @@ fn every_version_is_as_it_was_through_merges_drops_restores_forgetting_and_resta
                 assert!(files.all(|id| past.contains_key(&id) || now.segment(id).is_some()));
             }
         }
-        log.commit("", Change::ForgetVersions(log.now().expired_versions(log.time, 0)));
+        log.commit("", Change::ForgetVersions(log.now().expired_versions(0, (log.time + SECOND, u64::MAX))));
         assert!(log.now().past.files().is_empty() && log.now().past.timelines().all(|it| !it.is_dropped()));
+    }
+}
+
+#[test]
+fn thinning_spares_the_deleted_keys_of_a_table_that_has_been_renamed_since_they_were_dropped() {
+    let (mut log, keys) = (Log::new(), tombstones_name("t"));
+    let definition = log.now().tables["t"].definition();
+    log.commit_unchecked("ada", Change::CreateTable(Definition { name: keys.clone(), ..definition.clone() }));
+    let write = Write::of(&log.now().tables[&keys], log.now().version);
+    log.commit_unchecked("ada", Change::Write(Write { added: vec![segment(1, &[0, 2])], ..write }.into()));
+    log.insert("ada", 1);
+    let before = log.now().version;
+    log.commit("ada", Change::Write(Write { drops_tombstones: true, ..log.write() }.into()));
+    let renaming = Alteration::new(&log.now().tables["t"], Definition { name: "u".into(), ..definition });
+    log.commit("ada", Change::Alter(renaming.into()));
+    while let Ok(version) = log.now().version_at("u", Moment::Version(before)) {
+        let brought_back = Revert::new("u", version, &log.now()).tables(&log.now(), 0).unwrap();
+        assert_eq!(Vec::from_iter(brought_back.iter().map(|it| it.table.rows())), [1, 1]);
+        let surplus = log.now().surplus_versions(u64::MAX, Allowance { weight: -9.0, bytes: 0.0 });
+        if surplus.is_empty() {
+            break;
+        }
+        log.commit("", Change::ForgetVersions(surplus));
     }
 }
 

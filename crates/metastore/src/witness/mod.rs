@@ -9,7 +9,8 @@
 //! | Up to four | Every host. The homes of the first partition are tried first. | Two hosts | All hosts but one |
 //! | Five or more | Up to seven members, which the log names. Those that stay down are replaced. | Four of seven | Four of seven |
 //!
-//! If the witnesses that are up all lie in one zone, a worker of another keeps the log too, as long as any is prompt.
+//! If the witnesses that are up all lie in one zone, a worker of another keeps the log too. A user's change waits for one
+//! that is slow, as long as it is up.
 //!
 //! # Why no acknowledged change is missed
 //!
@@ -35,12 +36,14 @@
 //! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
 //! - `hearing`: when enough workers have answered for that, and `waits`: what it says until then.
 //! - `handover`: how earlier workers learn of those who join, and `recall`: how a reader learns that its catalog is outdated.
-//! - `marks`: what other nodes note of the log, in case a witness is rolled back with it.
+//! - `marks`: what other nodes note of the log, in case a witness is rolled back with it, and `contact`: whether one may have missed that.
+//! - `trust`: whom a coordinator still waits for when the operator vouches for the catalog.
 //! - `neighbours`: whether the mirrors have room for a change, and how coordinators give each other a turn.
 //! - `succession`: how a coordinator that has been replaced finds out.
 //! - `announce`: how workers make themselves known to a catalog that has forgotten them.
 
 mod announce;
+mod contact;
 mod doubt;
 mod handover;
 mod hearing;
@@ -51,6 +54,7 @@ mod quorum;
 mod recall;
 mod reconfigure;
 mod succession;
+mod trust;
 mod waits;
 
 use std::collections::HashMap;
@@ -58,7 +62,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Change, Excerpt, History, Reach, Snapshot, Worker};
+use ballpark_catalog::{Change, Excerpt, History, Kept, Reach, Snapshot, Worker};
 use ballpark_error::{Code, Error, Result};
 use ballpark_transport::{Request, Router};
 use parking_lot::Mutex;
@@ -66,6 +70,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::contact::Contact;
 pub(crate) use self::doubt::Doubts;
 use self::hearing::Word;
 use self::marks::Marks;
@@ -73,6 +78,7 @@ pub(crate) use self::marks::MarksFile;
 pub use self::marks::has_marks;
 pub use self::recall::UncheckedRead;
 pub(crate) use self::reconfigure::Outages;
+pub use self::trust::Trust;
 use crate::{Member, Metastore};
 use ballpark_node::disk::ENDS_WITHIN;
 use ballpark_node::health::not_at_its_address;
@@ -89,6 +95,8 @@ const DEFINITION_WITHIN: Duration = Duration::from_secs(1);
 const RESTART_TAKES: Duration = Duration::from_secs(8);
 /// And for so long after a worker has said that it is stopping, as it does in a rolling restart. A client tries a load for as long.
 const PLANNED_RESTART_TAKES: Duration = Duration::from_secs(60);
+/// How long a user's change waits for a second zone that is up, but slow.
+const ZONE_WITHIN: Duration = Duration::from_secs(30);
 /// How long a snapshot is kept from a query, for its number to be on the witnesses first.
 const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
 /// And then, if they do not have it, for other nodes to note it.
@@ -120,7 +128,7 @@ impl Request for ToWorker<ReadMirror> {
 impl Request for ToWorker<Excerpt> {
     const METHOD: &'static str = "keep_mirror";
     /// With the share of its spare room that is left.
-    type Reply = (Reach, f64);
+    type Reply = (Kept, f64);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,13 +145,14 @@ fn usual_witnesses(snapshot: &Snapshot) -> Vec<&Worker> {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<Member>) -> Router {
-    marks::routes(neighbours::worker_routes(router, node), node)
+    marks::routes(neighbours::worker_routes(succession::worker_routes(router, node), node), node)
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
             let (after, disk) = (request.if_for(&node)?.after, node.disk_id.clone());
             let (is_copy, has_served, marks) =
                 (node.marks.is_copy(), node.marks.has_served(), node.marks.get());
+            let has_kept_contact = node.contact.is_unbroken();
             let excerpt = node.on_mirror(move |node| async move { node.mirror.excerpt(after).await }).await?;
-            let word = Word { disk, has_mirror: excerpt.end() > 0, is_copy, has_served };
+            let word = Word { disk, has_mirror: excerpt.end() > 0, is_copy, has_served, has_kept_contact };
             Ok((excerpt, word, marks))
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
@@ -206,6 +215,15 @@ impl<T> ToWorker<T> {
     }
 }
 
+/// When a change waits to be in a second zone.
+#[derive(Clone, Copy, PartialEq)]
+enum Zones {
+    /// While any worker there is up.
+    Up,
+    /// Only while one is prompt.
+    Prompt,
+}
+
 #[derive(Default)]
 pub(crate) struct Witnesses {
     /// By the worker's name and start.
@@ -213,6 +231,7 @@ pub(crate) struct Witnesses {
     outages: reconfigure::Outages,
     bad_disks: reconfigure::Outages,
     laggards: mirroring::Laggards,
+    long_sends: mirroring::LongSends,
     rooms: neighbours::SpareRooms,
     /// Up to this version, every joining of workers is known to be mirrored on earlier ones.
     handed_over: AtomicU64,
@@ -237,7 +256,7 @@ impl Metastore {
         if error.code != Code::CatalogForked {
             return Err(error);
         }
-        if self.doubts.is_trusted {
+        if self.doubts.is_trusted() {
             tracing::warn!(worker = worker.name, "giving up changes that the catalog lacks");
             return self.order(worker, DiscardMirror).await;
         }
@@ -257,10 +276,11 @@ impl Metastore {
         let is_layout = matches!(change, Change::Grow { .. } | Change::Projection(_));
         match self.catalog.commit_if(change, rule).await {
             Ok(snapshot) if is_layout => {
-                _ = self.make_safe_unless(snapshot.version, |waited| waited > DEFINITION_WITHIN).await;
+                let is_late = |waited| waited > DEFINITION_WITHIN;
+                _ = self.make_safe_unless(snapshot.version, Zones::Prompt, is_late).await;
                 Ok(())
             }
-            Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN).await,
+            Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN, Zones::Up).await,
             Err(error) if [Code::TableExists, Code::UnknownTable].contains(&error.code) => {
                 self.witness_nothing().await.and(Err(error))
             }
@@ -271,17 +291,22 @@ impl Metastore {
     /// Returns once a statement that found nothing to do may be acknowledged. It may be the repetition of one that
     /// is not safe yet.
     pub async fn witness_nothing(&self) -> Result<()> {
-        self.make_safe(self.catalog.known().version, DEFINITION_WITHIN).await
+        self.make_safe(self.catalog.known().version, DEFINITION_WITHIN, Zones::Up).await
     }
 
     /// Returns once a load or a correction that has this version may be acknowledged.
     pub async fn witness_load(&self, version: u64) -> Result<()> {
-        self.make_safe(version, LOAD_WITHIN).await
+        self.make_safe(version, LOAD_WITHIN, Zones::Up).await
+    }
+
+    /// The same for one that the cluster makes itself, and that queries may be waiting for.
+    pub async fn witness_own_load(&self, version: u64) -> Result<()> {
+        self.make_safe(version, LOAD_WITHIN, Zones::Prompt).await
     }
 
     /// What comes before every acknowledgment: enough hosts have the log this far, other nodes have noted that, and
     /// the other coordinators have read it, or else will doubt it.
-    async fn make_safe(&self, version: u64, within: Duration) -> Result<()> {
+    async fn make_safe(&self, version: u64, within: Duration, zones: Zones) -> Result<()> {
         let is_late = |waited| {
             let joined = self.catalog.known().workers.values().map(|worker| worker.joined).max().unwrap_or(0);
             let mut lacking = self.witnesses.lacking.lock();
@@ -291,7 +316,7 @@ impl Metastore {
                 && (since.elapsed() > RESTART_TAKES || waited > LOAD_WITHIN)
                 && !self.awaits_a_restart(waited)
         };
-        self.make_safe_unless(version, is_late).await
+        self.make_safe_unless(version, zones, is_late).await
     }
 
     fn awaits_a_restart(&self, waited: Duration) -> bool {
@@ -303,16 +328,32 @@ impl Metastore {
         waited < PLANNED_RESTART_TAKES && !stopped.is_empty()
     }
 
-    async fn make_safe_unless(&self, version: u64, is_late: impl Fn(Duration) -> bool) -> Result<()> {
+    async fn make_safe_unless(
+        &self,
+        version: u64,
+        zones: Zones,
+        is_late: impl Fn(Duration) -> bool,
+    ) -> Result<()> {
         let began = Instant::now();
-        while let Err(error) = self.witness(version).await {
-            if is_late(began.elapsed()) {
-                let message = format!("the change is made, but is not safe yet: {error}");
-                return Err(Error::transient(Code::OutcomeUnknown, message));
+        let not_safe = |why: String| {
+            Error::transient(Code::OutcomeUnknown, format!("the change is made, but is not safe yet: {why}"))
+        };
+        let slow = loop {
+            match self.witness_promptly(version).await {
+                Ok(slow) => break slow,
+                Err(error) if is_late(began.elapsed()) => return Err(not_safe(error.to_string())),
+                Err(_) => sleep(TRY_AGAIN_AFTER).await,
             }
-            sleep(TRY_AGAIN_AFTER).await;
-        }
+        };
         *self.witnesses.lacking.lock() = None;
+        let left = ZONE_WITHIN.saturating_sub(began.elapsed()).max(DEFINITION_WITHIN);
+        if zones == Zones::Up && timeout(left, self.mirror_on_any(&slow, version)).await.is_err() {
+            let names = waits::names_of(&Vec::from_iter(&slow));
+            let advice = "mend or stop those workers; see `ballpark status`";
+            return Err(not_safe(format!(
+                "only one zone has it, since {names} did not sync it in time; {advice}"
+            )));
+        }
         self.mark_acknowledged(version).await;
         Ok(())
     }
@@ -371,9 +412,14 @@ impl Metastore {
 
     /// Has the witnesses mirror the log as far as `version`. Those that fail are left out, if a write quorum remains.
     pub async fn witness(&self, version: u64) -> Result<()> {
-        self.mirror(0..=version).await?;
+        self.witness_promptly(version).await.map(drop)
+    }
+
+    /// Returns what [`Self::mirror`] does.
+    async fn witness_promptly(&self, version: u64) -> Result<Vec<Worker>> {
+        let slow = self.mirror(0..=version).await?;
         self.witnesses.witnessed.fetch_max(version, Relaxed);
-        Ok(())
+        Ok(slow)
     }
 
     /// The same for the whole log, and has them drop the entries that a checkpoint has replaced. That takes sending
@@ -382,7 +428,7 @@ impl Metastore {
     pub async fn tend_mirrors(&self, away_after: Duration) -> Result<()> {
         let mirrored = self.mirror(self.catalog.oldest()..=self.catalog.known().version).await;
         self.ask_for_spare_room().await;
-        self.reconfigure_replicas(away_after).await.and(mirrored)
+        self.reconfigure_replicas(away_after).await.and(mirrored).map(drop)
     }
 
     /// The identity of the disk with which this worker is running at its address.

@@ -9,6 +9,7 @@ mod admission;
 mod analysis;
 mod cancel;
 mod costs;
+mod hold;
 mod interrupts;
 mod local;
 mod merge;
@@ -24,6 +25,7 @@ mod publisher;
 mod reach;
 mod registry;
 mod repeated_keys;
+mod repeats;
 mod resume;
 mod revocation;
 mod rounds;
@@ -309,6 +311,10 @@ impl QueryEngine {
                 Ok(outcome) => Query::Answered(outcome?),
                 Err(_) => Query::Defines(defining),
             },
+            Query::Answered(rows) => {
+                self.unless_cut_off(self.require_not_replaced(began), "run this on another").await?;
+                Query::Answered(rows)
+            }
             other => other,
         };
 
@@ -363,7 +369,14 @@ impl QueryEngine {
         let (plan, caller) = (self.planning(request, snapshot.clone(), now, caller), caller.clone());
         let (snapshot, is_resumed) = (snapshot.clone(), request.resume.is_some());
         let cancellation = request.cancellation.clone().unwrap_or_default();
+        let id = request.id_for(&caller);
         async move {
+            if let Some(repeat) = self.repeat_of(id.as_ref().filter(|_| !is_resumed)) {
+                caller.require_not_shut_out(&self.catalog.known().access)?;
+                return Ok(Query::Defines(
+                    repeat.map(|outcome| Ok(statement::lines("result", [outcome?]))).boxed(),
+                ));
+            }
             let statement = self.plan_in_time(plan.await, room, urgent, admitted, &caller).await?;
             if is_resumed && statement::is_change(&statement) {
                 return Err(Error::user(
@@ -372,7 +385,7 @@ impl QueryEngine {
                 ));
             }
             self.require_disk_for(&statement).await?;
-            self.prepare(statement, snapshot, cancellation, caller)
+            self.prepare(statement, snapshot, cancellation, caller, id)
         }
     }
 
@@ -399,7 +412,10 @@ impl QueryEngine {
                 Default::default()
             };
             move || match demand {
-                Some(demand) => projection::show(&snapshot, &demand, &side_files).map(Statement::Listing),
+                Some(demand) => {
+                    caller.require_not_shut_out(snapshot.latest_access())?;
+                    projection::show(&snapshot, &demand, &side_files).map(Statement::Listing)
+                }
                 None => access::plan(&caller, &avoided, &sql, &snapshot, caller.now(now)),
             }
         }

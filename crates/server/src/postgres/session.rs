@@ -9,7 +9,7 @@ use ballpark_catalog::{Clock, SearchPath, Setting, Table};
 use ballpark_cluster::{Caller, Cancellation, LoadRequest, Rows, TemporarySchema, Unread};
 use ballpark_error::{Code, Error, Result};
 use ballpark_plan::TextColumns;
-use ballpark_sql::{ParameterType, TimeKind};
+use ballpark_sql::ParameterType;
 use ballpark_timezone::Zone;
 use futures::stream::BoxStream;
 use pgwire::messages::response::TransactionStatus;
@@ -168,6 +168,8 @@ impl Session {
     }
 
     async fn commit(&mut self, caller: &Caller, cancellation: &Cancellation) -> Result<()> {
+        let temporary_tables =
+            if self.has_changes() { self.count_newest_temporary_tables().await? } else { 0 };
         // Whatever becomes of the commit, no rollback is to claim that it has undone these changes.
         let draft = std::mem::take(&mut self.transaction.draft);
         if draft.is_empty() {
@@ -177,9 +179,8 @@ impl Session {
         self.transaction.is_begun = false;
         let mut audit = self.gateway.audit(caller, "commit", &draft.names().join(", "));
         audit.unfinished = Some(cancellation.clone());
-        let temporary_tables = self.count_temporary_tables();
         let outcome = audit.of(self.gateway.coordinator.commit_draft(&draft, caller, cancellation)).await;
-        self.note_temporary_tables(temporary_tables);
+        self.note_temporary_tables(temporary_tables, outcome.is_ok());
         outcome.or_else(|error| self.roll_back().and(Err(error)))
     }
 
@@ -188,10 +189,19 @@ impl Session {
         self.temporary.get().map_or(0, |schema| known.tables_in(&schema.name).count())
     }
 
-    /// After a change, which found so many. If some had been lost by then, no later table makes up for them.
-    fn note_temporary_tables(&mut self, before: usize) {
-        self.temporary_tables =
-            if before < self.temporary_tables { usize::MAX } else { self.count_temporary_tables() };
+    /// A coordinator that has been out of reach may not yet know that they are lost.
+    async fn count_newest_temporary_tables(&self) -> Result<usize> {
+        if self.temporary_tables > 0 {
+            self.gateway.coordinator.newest_snapshot_id().await?;
+        }
+        Ok(self.count_temporary_tables())
+    }
+
+    /// After a change, which found so many. If some had been lost by then, or are gone though it failed, no later table makes up for them.
+    fn note_temporary_tables(&mut self, before: usize, has_succeeded: bool) {
+        let now = self.count_temporary_tables();
+        let are_lost = before < self.temporary_tables || !has_succeeded && now < before;
+        self.temporary_tables = if are_lost { usize::MAX } else { now };
     }
 
     fn caller(&self, next: Next) -> Result<Caller> {
@@ -202,7 +212,7 @@ impl Session {
             .get_or_init(|| coordinator.temporary_schemas.open(&caller.name, &coordinator.name));
         Ok(Caller {
             search_path: Arc::new(SearchPath {
-                schemas: self.settings.search_path(),
+                schemas: self.settings.search_path(&caller.name),
                 private: None,
                 temporary: Some(temporary.name.clone()),
                 temporary_tables: self.temporary_tables,
@@ -323,6 +333,10 @@ impl Session {
             }
             Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
             Command::Unlisten => Reply::tag("UNLISTEN"),
+            // No rollback could bring the temporary tables back, and their names would then mean shared ones.
+            Command::Discard if self.in_transaction() || self.has_changes() => {
+                return Err(Error::user(Code::ActiveTransaction, "DISCARD ALL cannot run in a transaction"));
+            }
             Command::Discard => {
                 (self.temporary, self.temporary_tables) = (OnceLock::new(), 0);
                 self.settings_to_change().reset_all();
@@ -376,13 +390,11 @@ impl Session {
         })
     }
 
-    /// A client outside UTC would misread any instant that came without a zone. Others get one where they ask for it.
     fn for_client(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        values::for_client(
-            rows,
-            if self.sees_instants() { TimeKind::Instant } else { TimeKind::StatedInstant },
-            self.settings.is_jdbc,
-        )
+        if self.settings.has_local_client {
+            values::require_marked_times(rows.schema_ref())?;
+        }
+        values::for_client(rows, self.settings.is_jdbc)
     }
 
     pub fn sees_instants(&self) -> bool {
@@ -442,7 +454,7 @@ impl Session {
         cancellation: &Cancellation,
         caller: Caller,
     ) -> Result<Whole> {
-        let temporary_tables = self.count_temporary_tables();
+        let temporary_tables = self.count_newest_temporary_tables().await?;
         let Self { gateway, settings, transaction, liveness, changer, .. } = self;
         check_length(sql).and(transaction.require_changeable(settings, next)).inspect_err(|error| {
             gateway.audit(&caller, "query", sql).refused(error);
@@ -450,7 +462,7 @@ impl Session {
         transaction.has_queried = true;
         *changer = Some(caller.clone());
         let outcome = gateway.change(sql, cancellation, &caller, liveness.clone()).await;
-        self.note_temporary_tables(temporary_tables);
+        self.note_temporary_tables(temporary_tables, outcome.is_ok());
         outcome.inspect(|_| self.transaction.note_change())
     }
 
@@ -495,7 +507,8 @@ impl Session {
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
         let mut listing = self.gateway.listing(caller).await?;
         for relation in &mut listing.relations {
-            relation.schema = self.for_client(&RecordBatch::new_empty(relation.schema.clone()))?.schema();
+            let columns = RecordBatch::new_empty(relation.schema.clone());
+            relation.schema = values::for_client(&columns, self.settings.is_jdbc)?.schema();
         }
         pg_catalog::answer(sql, listing, self.shown(caller), &self.gateway.coordinator, caller).await
     }
@@ -518,9 +531,17 @@ impl Session {
     }
 
     fn shown(&self, caller: &Caller) -> Shown {
+        self.settings.shown(self.timeout_of(caller))
+    }
+
+    fn timeout_of(&self, caller: &Caller) -> Option<Duration> {
         let seconds =
             caller.setting(&self.gateway.coordinator.catalog.known().access, Setting::StatementTimeout);
-        self.settings.shown(seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()))
+        seconds.and_then(|it| Duration::try_from_secs_f64(it).ok())
+    }
+
+    pub fn timeout(&self) -> Result<Option<Duration>> {
+        Ok(self.timeout_of(&self.caller(Next::More)?))
     }
 
     fn value_of(&self, setting: &str, caller: &Caller) -> Result<Option<String>> {

@@ -1,11 +1,13 @@
 //! The statements about people. They are PostgreSQL's, as far as Ballpark has what they speak of.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use ballpark_catalog::{
-    Access, AccessChange, GROUP, PUBLIC, Privilege, Setting, Snapshot, USER, WriteGrant, all_tables_in,
-    login_name, personal_schema_of, schema_granted_by,
+    Access, AccessChange, GROUP, PUBLIC, PUBLIC_SCHEMA, Privilege, Setting, Snapshot, USER, WriteGrant,
+    all_tables_in, is_staged_by_a_load, login_name, personal_schema_of, schema_granted_by, staged_for,
+    tombstones_owner,
 };
 use ballpark_error::{Code, Error, Result};
 use ballpark_plan::Statement;
@@ -68,6 +70,7 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
             return Err(Error::user(Code::BadSql, format!("a grant is not to or from ALL; {advice}")));
         }
     }
+    require_effect_on_schemas(&change, words.get(1) == Some(&"all"), access)?;
     if let Some((named, granted, verb)) = misspelt(&change, access) {
         let message = format!(
             "that would take nothing from \"{named}\", who may {verb} on by the grant to \"{granted}\""
@@ -91,6 +94,21 @@ pub fn plan(caller: &Caller, snapshot: &Snapshot, sql: &str) -> Result<Option<St
         }
         _ => Ok(Some(Statement::Access(change))),
     }
+}
+
+/// Of the privileges on a schema itself, only CREATE can be given or taken, and not on `public`.
+fn require_effect_on_schemas(change: &AccessChange, is_of_all: bool, access: &Access) -> Result<()> {
+    let AccessChange::GrantCreate { relations, grantees, gives } = change else { return Ok(()) };
+    let reads = |name: &String| grantees.iter().any(|it| access.readers_of(name).contains(it));
+    let message = if *gives && relations.contains(&all_tables_in(PUBLIC_SCHEMA)) {
+        "it takes the loader role to create tables in public; give them that, or CREATE on another schema"
+    } else if !gives && is_of_all && access.reached_by(relations).iter().any(reads) {
+        "that would take only CREATE, and they would go on reading; \
+         write REVOKE CREATE ON SCHEMA name, or REVOKE ALL ON ALL TABLES IN SCHEMA name"
+    } else {
+        return Ok(());
+    };
+    Err(Error::user(Code::Unsupported, message))
 }
 
 /// One of those whom a REVOKE names, another spelling of them whose grant it would leave, and what that grant allows.
@@ -216,6 +234,10 @@ fn grantable(name: String) -> Result<String> {
             "a private or temporary table has no grants; to share one, copy it with CREATE TABLE AS";
         return Err(Error::user(Code::Unsupported, message));
     }
+    let staged = is_staged_by_a_load(&name).then(|| staged_for(&name));
+    if let Some(table) = tombstones_owner(&name).or(staged) {
+        return Err(Error::user(Code::Unsupported, format!("{name} has the grants of {table}; name that")));
+    }
     Ok(name)
 }
 
@@ -291,20 +313,33 @@ pub fn read(setting: Setting, text: &str) -> Result<f64> {
     value.ok_or_else(|| Error::user(Code::BadRequest, format!("'{text}' is not {forms}")))
 }
 
+/// The grants on each name that the caller may read, and then on any other table in `public`. New schemas start with others, once
+/// a grant has named that one.
+fn by_relation<'a, T>(
+    caller: &Caller,
+    access: &Access,
+    (named, default): (&'a BTreeMap<String, T>, &'a T),
+) -> impl Iterator<Item = (&'a str, &'a T)> {
+    let public = all_tables_in(PUBLIC_SCHEMA);
+    let rest = match named.get(&public) {
+        Some(own) => vec![("(any other)", own), ("(new schemas)", default)],
+        None => vec![("(any other)", default)],
+    };
+    let named = named.iter().filter(move |(name, _)| **name != public && caller.may_read(access, name));
+    named.map(|(name, grants)| (name.as_str(), grants)).chain(rest)
+}
+
 fn grants(caller: &Caller, access: &Access) -> Result<Statement> {
-    let named = access.readers.iter().map(|(name, readers)| (name.as_str(), readers));
-    let named = named.filter(|(name, _)| caller.may_read(access, name));
-    let shown = named.chain([("(any other)", &access.default_readers)]).map(|(relation, readers)| {
-        let readers = readers.iter().filter(|reader| caller.role == Role::Admin || caller.is(reader));
-        [relation.into(), readers.cloned().collect::<Vec<_>>().join(", ")]
-    });
+    let shown =
+        by_relation(caller, access, (&access.readers, &access.default_readers)).map(|(relation, readers)| {
+            let readers = readers.iter().filter(|reader| caller.role == Role::Admin || caller.is(reader));
+            [relation.into(), readers.cloned().collect::<Vec<_>>().join(", ")]
+        });
     listing(["relation", "readers"], shown.collect())
 }
 
 fn write_grants(caller: &Caller, access: &Access) -> Result<Statement> {
-    let named = access.writers.named.iter().filter(|(name, _)| caller.may_read(access, name));
-    let all =
-        named.map(|(name, grants)| (name.as_str(), grants)).chain([("(any other)", &access.writers.default)]);
+    let all = by_relation(caller, access, (&access.writers.named, &access.writers.default));
     let shown = all.flat_map(|(table, grants)| {
         let seen = grants.iter().filter(|(_, to)| caller.role == Role::Admin || caller.is(to));
         seen.map(move |(privilege, to)| [table.into(), privilege.name().into(), to.clone()])

@@ -1,5 +1,6 @@
 //! What an upsert makes of the rows that have its keys, be it a statement or a load.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
@@ -11,15 +12,17 @@ use ballpark_exact::{bytes_to_send, checked_rows};
 use ballpark_plan::UpsertPlan;
 use ballpark_replication::ingest::{Identity, Loaded};
 use ballpark_storage::{conform, primary_key};
+use futures::{StreamExt, stream};
+use itertools::Itertools;
 
 use super::existing::Existing;
 use super::feed::{Changes, placeholder_version, require_room};
 use super::keyed_write::{Decision, KeyedWrite};
-use super::tombstones::{Tombstones, tombstones_load_id};
+use super::tombstones::{Recording, Tombstones, tombstones_load_id};
 use super::values::{keys_of, one_for_each};
 use super::violations::{key_taken, matched_twice};
 use crate::Writes;
-use crate::amend::{Search, Terms};
+use crate::amend::{Amendment, Search, Terms};
 
 /// The rows of an INSERT .. ON CONFLICT, with one for each key.
 struct Proposed<'a> {
@@ -58,7 +61,13 @@ impl<'a> Proposed<'a> {
             stored.push(new);
         }
         let rows = concat_batches(&table.schema, &stored)?;
-        Ok(Decision { leaves: leaves.into(), count: rows.num_rows() as u64, rows })
+        let leaves = leaves.into();
+        Ok(Decision {
+            passes_over: and_not(&is_there, &leaves)?,
+            leaves,
+            count: rows.num_rows() as u64,
+            rows,
+        })
     }
 }
 
@@ -73,6 +82,39 @@ pub(crate) async fn insert_on_conflict(
     let decide = |existing: &Existing, _: Option<&Existing>| proposed.decide(existing);
     let rows = (&proposed.rows, proposed.wanted());
     Ok(KeyedWrite::new(writes, &plan.table, rows, None, terms, Box::new(decide))?.commit(None).await?.rows)
+}
+
+/// Whether its rows may have been worked out from those that they replace.
+pub fn reads_its_table(plan: &UpsertPlan) -> bool {
+    plan.rows.inputs.iter().any(|input| input.table == plan.table.name)
+}
+
+/// [`insert_on_conflict`] for such a statement. Returns `None` if it must be run again, since a row with one of its keys has come,
+/// changed or gone since it was planned.
+pub async fn upsert_as_read(
+    plan: &UpsertPlan,
+    rows: &RecordBatch,
+    amendment: &mut Amendment<'_>,
+) -> Result<Option<u64>> {
+    let (proposed, table, key) = (Proposed::new(plan, rows)?, &plan.table, primary_key(&plan.table.schema));
+    let (keys, wanted) = (proposed.rows.project(&key)?, proposed.wanted());
+    let mut search = Search::by_keys(table, key, &keys, wanted.clone())?;
+    search.look(table, &amendment.delivery().fleet().catalog.known(), amendment.delivery()).await?;
+    let existing = Existing::found_by(&search, keys.num_rows(), table, &wanted)?;
+    let mut unbuilt = Some(proposed.decide(&existing)?);
+    loop {
+        let basis = amendment.basis().await?;
+        if basis.is_repeat || search.catch_up(&basis, amendment).await? {
+            return Ok(None);
+        }
+        if let Some(decision) = unbuilt.take() {
+            let rows = decision.tell(amendment, &keys, &existing)?;
+            amendment.insert(stream::iter([Ok(rows)]).boxed(), &basis).await?;
+        }
+        if let Some(loaded) = amendment.try_commit(&basis, |_, now| search.is_current(now)).await? {
+            return Ok(Some(loaded.rows));
+        }
+    }
 }
 
 /// What [`insert_on_conflict`] would return on the snapshot that it was planned on. Nothing is changed.
@@ -101,10 +143,16 @@ pub(crate) async fn load_changes(
         Some(tombstones) => tombstones.to_record(writes, changes).await?,
         None => None,
     };
-    let recording = to_record.as_ref().map(|(recorded, deletions)| {
+    let recording = to_record.as_ref().map(|Recording { table: recorded, creation, deletions }| {
         let id = terms.load.as_ref().map(|load| tombstones_load_id(&load.id, changes.digest));
         let load = id.map(|id| Identity { id, ..Identity::default() });
-        applying(writes, recorded, deletions, None, Terms { load, ..Terms::default() })
+        applying(
+            writes,
+            recorded,
+            deletions,
+            None,
+            Terms { load, creation: creation.clone(), ..Terms::default() },
+        )
     });
     let recording = recording.transpose()?;
     applying(writes, table, changes, tombstones, terms)?.commit(recording).await
@@ -113,7 +161,9 @@ pub(crate) async fn load_changes(
 fn applying<'a>(
     writes: &'a Writes,
     table: &'a Arc<Table>,
-    Changes { rows, deletes, are_new, in_doubt, old_rows, version, stores_win_ties, count, .. }: &'a Changes,
+    Changes {
+        rows, deletes, are_new, in_doubt, old_rows, newcomers, version, stores_win_ties, count, ..
+    }: &'a Changes,
     tombstones: Option<Tombstones>,
     terms: Terms,
 ) -> Result<KeyedWrite<'a>> {
@@ -130,6 +180,10 @@ fn applying<'a>(
             .map_or(is_older.values().clone(), |known| is_older.values() & known.inner())
             .into())
     };
+    let compared =
+        old_rows.iter().flat_map(|it| &it.columns).chain(newcomers.iter().flat_map(|it| &it.columns));
+    let wanted = version.iter().chain(compared).copied().unique().collect_vec();
+    let places: HashMap<_, _> = wanted.iter().copied().zip(0usize..).collect();
     let decide = move |existing: &Existing, deleted: Option<&Existing>| {
         let is_there = existing.is_there();
         if let Some(key) =
@@ -144,13 +198,13 @@ fn applying<'a>(
         }
         let applies = and_not(&not(&is_late)?, &was_deleted_since)?;
         let leaves = and(&applies, &is_there)?;
-        if let Some(old_rows) = old_rows {
-            old_rows.require_in(&existing.columns[version.iter().len()..], rows, &leaves)?;
-        }
+        let found =
+            |columns: &[usize]| columns.iter().map(|it| existing.columns[places[it]].clone()).collect_vec();
+        old_rows.iter().try_for_each(|it| it.require_in(&found(&it.columns), rows, &leaves))?;
+        newcomers.iter().try_for_each(|it| it.require_alone_in(&found(&it.columns), &leaves))?;
         let rows = filter_record_batch(rows, &and_not(&applies, deletes)?)?;
-        Ok(Decision { leaves, rows, count: *count })
+        Ok(Decision { leaves, passes_over: not(&applies)?, rows, count: *count })
     };
     let terms = Terms { bars_earlier_rows: deletes.true_count() > 0, ..terms };
-    let wanted = version.iter().chain(old_rows.iter().flat_map(|it| &it.columns)).copied().collect();
     KeyedWrite::new(writes, table, (rows, wanted), tombstones, terms, Box::new(decide))
 }

@@ -30,8 +30,10 @@ mod request;
 mod upsert;
 mod widen;
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
-use ballpark_catalog::{Definition, NO_TABLE, Provenance, Snapshot};
+use ballpark_catalog::{Change, Definition, NO_TABLE, Provenance, Snapshot};
 use ballpark_error::{Code, Error, Result};
 use ballpark_lake::{Findings, Places};
 use ballpark_node::Cancellation;
@@ -39,10 +41,11 @@ use ballpark_replication::Replication;
 use ballpark_replication::ingest::{Delivery, Identity, Loaded, Source, Turn, Turns, within_memory};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 pub use self::import::Import;
 pub(crate) use self::import::{Imports, routes as worker_routes};
+pub(crate) use self::publish::Replaced;
 pub use self::publish::{Publish, Replacing};
 pub(crate) use self::replace::replace_table;
 pub use self::request::LoadRequest;
@@ -61,8 +64,6 @@ pub enum Rows<'a> {
 
 pub struct Loads {
     turns: Turns,
-    /// Held from the check of a quota to the commit, so that two loads cannot both take the last of it.
-    quota_turn: Semaphore,
     places: Places,
     pub drafts: OpenDrafts,
 }
@@ -70,7 +71,7 @@ pub struct Loads {
 impl Loads {
     pub fn new(places: Places) -> Self {
         let turns = Turns::new(within_memory(MOST_LOADS_AT_ONCE));
-        Self { turns, quota_turn: Semaphore::new(1), places, drafts: OpenDrafts::default() }
+        Self { turns, places, drafts: OpenDrafts::default() }
     }
 }
 
@@ -126,20 +127,24 @@ impl Writes {
             quota.iter().try_for_each(|quota| quota.require_room(&[], &snapshot))?;
             return self.upsert(&request, upsert, (id, &table), rows, turn, cancellation).await;
         }
-        if history.receipt(&table.name, &id).is_some() {
+        let writer = request.writer.as_ref().map(|it| Writer::of_load(it, &request.table, &[]));
+        let commit = self.commit(cancellation).by(writer);
+        if let Some(receipt) = history.receipt(&table.name, &id) {
             drop(history);
             let digest = match rows {
+                _ if request.digest == Some(receipt.digest) => receipt.digest,
                 Rows::Sent(batches) => self.digest(batches, &table, &mut turn).await?,
                 Rows::Imported(import) => self.import(&import, &table, None).await?,
             };
             let loaded = Loaded::earlier(&self.catalog, &table.name, &id, digest)?;
-            return self.witness_load(loaded.snapshot).await.map(|()| loaded);
+            return commit.acknowledge_earlier(loaded.snapshot).await.map(|()| loaded);
         }
         request.require_same_table(&history, &table.name, &id)?;
         drop(history);
         self.require_hosts(&snapshot)?;
 
         let delivery = self.delivery(table.clone());
+        let delivery = if request.writer.is_none() { delivery.even_in_one_zone() } else { delivery };
         let outcome = async {
             let mut few = FewKeys::new(&table)?;
             let digest = match rows {
@@ -152,39 +157,39 @@ impl Writes {
                     self.import(&import, &table, Some(&delivery)).await?
                 }
             };
+            let digest = request.digest.unwrap_or(digest);
             let provenance = Provenance { digest, files: request.files.into_iter().collect() };
             let LoadRequest { new_files_only, files_seen, .. } = request;
             let identity = Identity { id, provenance, new_files_only, files_seen, keys_checked_at: None };
             let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
             let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;
-            let permit = || {
-                self.require_writer(request.writer.as_ref(), &request.table)?;
-                self.require_reader(request.writer.as_ref(), &table.name)
-            };
+            let may_read = || self.require_reader(request.writer.as_ref(), &table.name);
             // The check of keys tells of the table's rows.
-            permit()?;
+            self.require_writer(request.writer.as_ref(), &request.table)?;
+            may_read()?;
             let mut keys = KeyCheck::of_delivery(self, &delivery, &identity.id, few).await?;
-            let quota_turn = if quota.is_some() { Some(self.loads.quota_turn.acquire().await) } else { None };
             quota
                 .iter()
                 .try_for_each(|quota| quota.require_room(&delivery.placed(), &self.catalog.known()))?;
             let maker = request.writer.as_ref().filter(|_| table_id.is_none_or(|id| id == NO_TABLE));
             let owner =
                 maker.filter(|_| request.staging.is_none()).and_then(|it| it.as_owner(&table.name, NO_TABLE));
-            let loaded = loop {
-                let identity = Identity { keys_checked_at: keys.catch_up().await?, ..identity.clone() };
-                cancellation.begin_commit()?;
-                match delivery
-                    .commit_load(table_id, &identity, &carried.refreshes, owner.as_ref(), &permit)
-                    .await
-                {
-                    Err(error) if error.code == Code::KeysUnchecked => cancellation.abort_commit(),
+            let landed = loop {
+                let identity = &Identity { keys_checked_at: keys.catch_up().await?, ..identity.clone() };
+                let (delivery, refreshes, owner) = (&delivery, &carried.refreshes, &owner);
+                let change = |now: Arc<Snapshot>| async move {
+                    let load = delivery.confirm_load(&now, table_id, identity, refreshes).await?;
+                    Ok(Change::together([load].into_iter().chain(owner.clone()).collect()))
+                };
+                match commit.offer_until_in(delivery, &identity.id, change, |_| may_read()).await {
+                    Err(error) if error.code == Code::KeysUnchecked => {}
                     outcome => break outcome?,
                 }
             };
-            drop((carried, keys, quota_turn));
-            self.witness_load(loaded.snapshot).await.map(|()| loaded)
+            let loaded = delivery.loaded(&identity, landed.version)?;
+            drop((carried, keys));
+            landed.acknowledge().await.map(|_| loaded)
         }
         .await;
         delivery.clear_away().await;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::{
-    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, personal_schema_of,
-    require_table_name, staging_name, tombstones_name, tombstones_owner,
+    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
+    staging_name, tombstones_name, tombstones_owner, tombstones_staging_key,
 };
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, Loaded, Publish, ReceiptsToRestore, ViewsToRestore,
@@ -21,21 +21,27 @@ use ballpark_lake::{File, Reading};
 use ballpark_server::ImportRequest;
 use ballpark_sql::quoted;
 use ballpark_storage::{AS_MARKED, Store, key_names};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::connection::Client;
 use super::super::digits::thousands;
+use super::super::update::Query;
 use super::super::upload::{Load, Source, naming_files};
 use super::super::{announced_client, printable_lines};
 use super::place::{Place, sizes_in};
+use super::readers::Readers;
 use super::{list, whole_of};
 
 const LIST_FILE: &str = Backup::LIST_FILE;
+const MOST_ATTEMPTS: usize = 5;
 /// They make one entry of the catalog.
 const RECEIPTS_AT_ONCE: usize = 10_000;
 /// So do as many bytes of the names and versions of a table's files.
 const RECORD_BYTES_AT_ONCE: usize = 16 << 20;
+/// And the ids of as many statements.
+const STATEMENTS_AT_ONCE: usize = 1_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -72,20 +78,55 @@ pub async fn restore(
     place.version(version)?;
     let _unchanging = place.lock_to_read()?;
     let mut backup = place.version(version)?;
+    let command =
+        Vec::from_iter(tables.iter().cloned().chain(new_name.iter().map(|it| format!("--as {it}"))));
+    if version.is_none()
+        && let Some(begun) = version_begun(&client, &place, &backup, &command).await?
+    {
+        println!(
+            "This finishes the restore of version {begun}. For the newest, give --version {}.",
+            backup.snapshot
+        );
+        backup = place.version(Some(begun))?;
+    }
+    for name in &mut tables {
+        if backup.tables.iter().all(|table| table.definition.name != *name) {
+            *name = client.stored_name(name).await?;
+        }
+    }
+    let mut readers = Readers::of(&backup, tables.is_empty());
     if let Some(new_name) = new_name {
         let [name] = &mut tables[..] else {
             return Err(Error::user(Code::BadRequest, "--as gives a name to one table; name just that one"));
         };
+        require_table_name(&new_name)?;
+        let new_name = client.stored_name(&new_name).await?;
         rename(&mut backup, name, &new_name)?;
+        readers.rename(name, &new_name);
         *name = new_name;
     }
-    restore_from(&client, &place, backup, &tables, without_load_ids).await
+    restore_from(&client, &place, (backup, readers), (&tables, &command), without_load_ids).await
 }
 
-/// Leaves the backup only this table and its deleted keys, under the new name. It is as closed as it was under the old one.
+/// The earlier version that the same `command` was restoring when it was broken off, if a backup has been made since.
+async fn version_begun(
+    client: &Client,
+    place: &Place,
+    newest: &Backup,
+    command: &[String],
+) -> Result<Option<u64>> {
+    for version in [newest.snapshot].into_iter().chain(place.earlier(Some(newest))?.into_iter().rev()) {
+        if Unfinished::of((newest.cluster, version, command), None).is_noted(client).await? {
+            return Ok(Some(version).filter(|it| *it != newest.snapshot));
+        }
+    }
+    Ok(None)
+}
+
+/// Leaves the backup only this table and its deleted keys, under the new name.
 fn rename(backup: &mut Backup, old: &str, new: &str) -> Result<()> {
     require_table_name(new)?;
-    if backup.tables.iter().all(|table| table.definition.name != old) {
+    if tombstones_owner(old).is_some() || backup.tables.iter().all(|table| table.definition.name != old) {
         return Err(Error::user(Code::UnknownTable, format!("the backup has no table {old}")));
     }
     backup.tables.retain(|table| table.definition.name == old || whole_of(&table.definition.name) == old);
@@ -93,8 +134,6 @@ fn rename(backup: &mut Backup, old: &str, new: &str) -> Result<()> {
         table.definition.name = if table.definition.name == old { new.into() } else { tombstones_name(new) };
         table.notes.clear();
     }
-    let readers = backup.closed.remove(old).or(personal_schema_of(old).map(|_| BTreeSet::new()));
-    backup.closed = readers.map(|readers| (new.into(), readers)).into_iter().collect();
     Ok(())
 }
 
@@ -103,8 +142,8 @@ fn rename(backup: &mut Backup, old: &str, new: &str) -> Result<()> {
 async fn restore_from(
     client: &Client,
     place: &Place,
-    backup: Backup,
-    names: &[String],
+    (backup, mut readers): (Backup, Readers),
+    (names, command): (&[String], &[String]),
     without_load_ids: bool,
 ) -> Result<()> {
     let identity = backup.identity();
@@ -113,8 +152,9 @@ async fn restore_from(
         views,
         admins_views,
         projections,
-        mut closed,
+        closed,
         mut access,
+        mut statements,
         starts,
         cluster,
         snapshot,
@@ -136,8 +176,11 @@ async fn restore_from(
     tables.retain(|table| names.is_empty() || is_named(&table.definition.name));
     // Earlier releases allowed some names, time columns and changes of the history's columns that are refused now.
     let mut names = names.to_vec();
+    let keyed = tables.iter().map(|it| &it.definition).filter(|it| !key_names(&it.schema).is_empty());
+    let keyed = HashSet::<String>::from_iter(keyed.map(|it| it.name.clone()));
     let is_misnamed = |BackedUpTable { definition: it, .. }: &BackedUpTable| {
         require_table_name(&it.name).and(require_history_columns(&it.name, Some(&it.schema))).is_err()
+            || tombstones_owner(&it.name).is_some_and(|owner| !keyed.contains(owner))
     };
     for table in tables.iter_mut().filter(|table| is_misnamed(table)) {
         let suffix = if is_staging(&table.definition.name) { "restored" } else { "(restored)" };
@@ -147,8 +190,7 @@ async fn restore_from(
         }
         let old = std::mem::replace(&mut table.definition.name, name.clone());
         names.iter_mut().filter(|it| **it == old).for_each(|it| it.clone_from(&name));
-        let readers = closed.remove(&old);
-        closed.extend(readers.map(|readers| (name, readers)));
+        readers.rename(&old, &name);
     }
     for table in tables.iter_mut().map(|table| &mut table.definition) {
         if let Err(error) = table.require_fit_time_column() {
@@ -166,39 +208,33 @@ async fn restore_from(
     }
     // A cluster makes this table for itself, within minutes of starting.
     let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
-    // A feed may go on as soon as its table is there, so the keys that were deleted come before that.
+    // A feed may go on as soon as its table is there, so the keys that were deleted are staged before that.
     let turn = |name: &String| (!may_have_own(name), tombstones_owner(name).is_none());
     tables.sort_by_key(|table| turn(&table.definition.name));
     let time_limits = names.is_empty().then(|| access.take_time_limits()).flatten();
-    let progress = Unfinished::of((cluster, snapshot, &names), time_limits);
+    let progress = Unfinished::of((cluster, snapshot, command), time_limits);
     let (is_resumed, mut are_in) = (progress.is_noted(client).await?, HashSet::new());
     for table in &tables {
         let name = &table.definition.name;
         if is_resumed && client.sources(name, Some(&load_id_of(table))).await?.has_load {
             are_in.insert(name.clone());
-        } else if !may_have_own(name) && client.schema(name).await?.is_some() {
+        } else if !may_have_own(name) && exists(client, name).await? {
             let advice = "drop it, or name the tables to restore";
             return Err(Error::user(Code::TableExists, format!("table {name} already exists; {advice}")));
         }
     }
 
     // Before any rows, so that what was closed is never open.
-    if names.is_empty() {
-        if !is_resumed {
-            client.put(&["access"], &access).await?;
-        }
-        // A cluster that is closed by default takes none of those grants, and its default readers may be others.
-        for (name, readers) in access.closed().filter(|(name, _)| *name != QUERY_HISTORY) {
-            closed.entry(name.clone()).or_insert_with(|| readers.clone());
-        }
+    if names.is_empty() && !is_resumed {
+        client.put(&["access"], &access).await?;
     }
-    for schema in access.schemas().filter(|it| names.iter().any(|name| name.starts_with(&format!("{it}.")))) {
+    let schemas = access.schemas().filter(|it| names.iter().any(|name| name.starts_with(&format!("{it}."))));
+    let schemas = schemas.collect_vec();
+    for schema in &schemas {
         client.execute(format!("CREATE SCHEMA IF NOT EXISTS {}", quoted(schema))).await?;
     }
-    closed.retain(|name, _| names.is_empty() || names.contains(name));
-    if !closed.is_empty() && !is_resumed {
-        client.put(&["access", "readers"], &closed).await?;
-    }
+    let due = tables.iter().map(|it| &it.definition.name).filter(|name| !are_in.contains(*name)).collect();
+    readers.close(client, &due, (!is_resumed, &schemas)).await?;
     // On a second run, the tables of the first would be taken for the cluster's own.
     if names.is_empty() && !views.is_empty() && !is_resumed {
         let unread = closed.iter().filter(|(_, readers)| readers.is_empty()).map(|(name, _)| name.clone());
@@ -209,6 +245,11 @@ async fn restore_from(
         );
     }
     progress.note(client, &identity).await?;
+    statements
+        .retain(|it| names.is_empty() || names.iter().any(|name| it.subject.name() == Some(name.as_str())));
+    for some in statements.chunks(STATEMENTS_AT_ONCE) {
+        client.put(&["statements"], &some.to_vec()).await?;
+    }
     let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
         held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
@@ -222,6 +263,16 @@ async fn restore_from(
         };
         // The owner and the retention are changes of their own, which are owed for as long as this is noted.
         let owed = Unfinished::of((&progress.key, &definition.name), None);
+        if let Some(owner) = tables.iter().find(|it| tombstones_name(&it.definition.name) == definition.name)
+        {
+            if !are_in.contains(&owner.definition.name) {
+                let client = readers.client_for(client, &owner.definition.name).await?;
+                stage_tombstones(&client, place, table, owner)
+                    .await
+                    .map_err(|it| it.during(&definition.name))?;
+            }
+            continue;
+        }
         if are_in.contains(&definition.name) {
             println!("An earlier run has restored {}.", printable_lines(&definition.name));
             if owed.is_noted(client).await? {
@@ -241,7 +292,7 @@ async fn restore_from(
         if let Some(owed) = &owed {
             owed.note(client, &identity).await?;
         }
-        match restore_rows(client, place, table).await {
+        match restore_closed(client, place, table, &readers).await {
             Err(error) if error.code == Code::TableExists && may_have_own(&definition.name) => pass_over(),
             // Nothing has begun that a second run would have to carry on.
             Err(error) if is_broken(&error) && !names.is_empty() && !is_resumed && are_in.is_empty() => {
@@ -354,6 +405,11 @@ impl Unfinished {
     }
 }
 
+/// Of a stored name. If no table bears it, the same text may mean another, as `public.t` does.
+async fn exists(client: &Client, name: &str) -> Result<bool> {
+    Ok(client.schema(name).await?.is_some() && client.stored_name(name).await? == name)
+}
+
 /// Whether running the restore again would not help the view or projection.
 fn is_broken(error: &Error) -> bool {
     !error.is_transient() && ![Code::Timeout, Code::Cancelled, Code::OutOfMemory].contains(&error.code)
@@ -382,7 +438,7 @@ async fn restore_owner(client: &Client, table: &BackedUpTable) -> Result<()> {
 
 async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()> {
     let option = |name: &str, value: &str| format!("{name} = '{}'", value.replace('\'', "''"));
-    let newest_day = table.newest_day.as_ref().map(|day| option("newest_day", day));
+    let newest_day = day_to_confirm(client, table).await?.map(|day| option("newest_day", day));
     let retention = table.retention.as_ref().map(|interval| {
         let max_gap = table.max_gap_days.map(|days| format!(", max_gap = '{days} days'"));
         option("retention", &ballpark_plan::with_units(interval)) + &max_gap.unwrap_or_default()
@@ -391,6 +447,24 @@ async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()>
         client.execute(format!("ALTER TABLE {} SET ({options})", quoted(&table.definition.name))).await?;
     }
     Ok(())
+}
+
+/// A backup may be made after the table has lost the rows of its counted day, and before its retention has seen that. To confirm
+/// the day then would confirm the last one before it that has rows, however far back.
+async fn day_to_confirm<'a>(client: &Client, table: &'a BackedUpTable) -> Result<Option<&'a String>> {
+    let definition = &table.definition;
+    let Some((day, column)) = table.newest_day.as_ref().zip(definition.time_column) else {
+        return Ok(table.newest_day.as_ref());
+    };
+    let days = format!("CAST({} AS DATE)", quoted(definition.schema.field(column).name()));
+    let (name, date, gap) =
+        (quoted(&definition.name), format!("DATE '{}'", day.replace('\'', "''")), table.max_gap());
+    let sql = format!(
+        "SELECT 1 FROM {name} WHERE {days} <= {date} HAVING MAX({days}) < {date} - INTERVAL '{gap} days'"
+    );
+    let is_stale =
+        client.query(Query::new(sql)).try_fold(false, async |_, last| Ok(!last.rows.is_empty())).await?;
+    Ok(Some(day).filter(|_| !is_stale))
 }
 
 async fn has_retention(client: &Client, name: &str) -> Result<bool> {
@@ -403,13 +477,56 @@ fn load_id_of(table: &BackedUpTable) -> String {
     format!("{} {identity:016x}", Backup::LOAD_ID)
 }
 
+/// They wait for the load that makes their `owner`, which takes them in the same step.
+async fn stage_tombstones(
+    client: &Client,
+    place: &Place,
+    table: &BackedUpTable,
+    owner: &BackedUpTable,
+) -> Result<()> {
+    let staging = Some(tombstones_staging_key(&load_id_of(owner)));
+    let load = Load { staging, ..load_of(client, table).await? };
+    load_rows(client, &load, place, table, &BTreeMap::new()).await.map(drop)
+}
+
+async fn load_of(client: &Client, table: &BackedUpTable) -> Result<Load> {
+    let definition = &table.definition;
+    let name_of = |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
+    Ok(Load {
+        table: definition.name.clone(),
+        table_id: Some(NO_TABLE),
+        since: Some(client.sources(&definition.name, None).await?.snapshot),
+        shard_key: name_of(definition.shard_key),
+        time_column: name_of(definition.time_column),
+        primary_key: key_names(&definition.schema),
+        load_id: Some(load_id_of(table)),
+        ..Load::default()
+    })
+}
+
+/// A REVOKE on the table that it is a copy of turns the load back, and its name is then closed further.
+async fn restore_closed(
+    client: &Client,
+    place: &Place,
+    table: &BackedUpTable,
+    readers: &Readers,
+) -> Result<u64> {
+    let mut attempts = 1..MOST_ATTEMPTS;
+    loop {
+        let client = readers.client_for(client, whole_of(&table.definition.name)).await?;
+        match restore_rows(&client, place, table).await {
+            Err(error) if error.code == Code::Overtaken && attempts.next().is_some() => {}
+            outcome => return outcome,
+        }
+    }
+}
+
 /// Makes the table, with all that lets its loads count once. Returns how many rows it has.
 async fn restore_rows(client: &Client, place: &Place, table: &BackedUpTable) -> Result<u64> {
     let (definition, load_id) = (&table.definition, load_id_of(table));
     for (key, files) in &table.notes {
         make_note(client, &definition.name, key, as_backed_up(&definition.schema, files)).await?;
     }
-    let name_of = |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
     let former = table.former.iter().flat_map(|FormerLoads { table, receipts }| {
         let some = |receipts: &[String]| FormerLoads { table: table.clone(), receipts: receipts.into() };
         receipts.chunks(RECEIPTS_AT_ONCE).map(some).map(ReceiptsToRestore::Former)
@@ -419,16 +536,7 @@ async fn restore_rows(client: &Client, place: &Place, table: &BackedUpTable) -> 
         let path = ["loads", &load_id, "receipts"];
         client.put(&path, &receipts).await?;
     }
-    let load = Load {
-        table: definition.name.clone(),
-        table_id: Some(NO_TABLE),
-        since: Some(client.sources(&definition.name, None).await?.snapshot),
-        shard_key: name_of(definition.shard_key),
-        time_column: name_of(definition.time_column),
-        primary_key: key_names(&definition.schema),
-        load_id: Some(load_id.clone()),
-        ..Load::default()
-    };
+    let load = load_of(client, table).await?;
     let pieces = pieces_of(&table.files);
     if pieces.len() <= 1 {
         return Ok(load_rows(client, &load, place, table, &table.files).await?.rows);

@@ -159,10 +159,13 @@ impl Target {
 
     async fn list(&self) -> Result<Arc<Listing>> {
         let (sources, options) = (self.sources.clone(), self.reading.clone());
-        spawn_blocking(move || ballpark_lake::list(&sources, &options))
-            .await
-            .map_err(Error::bug)?
-            .map(Arc::new)
+        let list = move || ballpark_lake::list(&sources, &options);
+        let mut listing = spawn_blocking(list).await.map_err(Error::bug)??;
+        // Of an upsert's rows with one key the last counts. A pipe's name says nothing of its place.
+        if self.upsert().is_some() && listing.files.iter().all(|file| file.copy_of.is_none()) {
+            listing.files.sort_by(|a, b| a.name().cmp(b.name()));
+        }
+        Ok(Arc::new(listing))
     }
 }
 
@@ -193,6 +196,16 @@ struct Job<'a> {
     say: fn(&str),
 }
 
+const ANOTHER_ID: &str = "give them another --load-id";
+
+fn taken_out(table: &str, id: &str, advice: &str) -> Error {
+    let message = format!(
+        "load {id} went into {table} before, and has since been taken out by a RESTORE, a TRUNCATE or a replacement, so nothing \
+         was loaded; to load its rows again, {advice}"
+    );
+    Error::user(Code::LoadIdReused, message)
+}
+
 impl Job<'_> {
     async fn run(mut self) -> Result<()> {
         let (began, table) = (Instant::now(), &self.target.table);
@@ -203,6 +216,11 @@ impl Job<'_> {
             && let sources = self.client.sources(table, Some(noted)).await?
             && sources.has_load
         {
+            if sources.is_taken_out {
+                self.drop_note().await?;
+                let advice = if self.load_id.is_some() { ANOTHER_ID } else { "run this once more" };
+                return Err(taken_out(table, noted, advice));
+            }
             (self.say)(&format!(
                 "This command was interrupted before, but its rows are in {table}, as load {noted}."
             ));
@@ -245,7 +263,7 @@ impl Job<'_> {
             }
             outcome => outcome,
         };
-        let Loaded { rows, repeated, .. } = outcome.map_err(|error| match error.code {
+        let Loaded { rows, repeated, taken_out: is_taken_out, .. } = outcome.map_err(|error| match error.code {
             Code::LoadIdReused if is_compared => {
                 let message = format!(
                     "the files have changed since, and have other rows, so nothing was loaded; take the first ones back with \
@@ -256,6 +274,10 @@ impl Job<'_> {
             }
             _ => error,
         })?;
+        if is_taken_out && self.load_id.is_some() {
+            self.drop_note().await?;
+            return Err(taken_out(table, &id, ANOTHER_ID));
+        }
         let (rows, seconds) = (thousands(rows), began.elapsed().as_secs_f64());
         (self.say)(&match repeated && (self.load_id.is_some() || is_compared) {
             true => format!("This load's {rows} rows are already in {table}; nothing was added twice."),
@@ -301,6 +323,7 @@ impl Job<'_> {
         let operations = self.target.upsert().and_then(|it| it.operation_column);
         (options.operation_column, options.whole_deletions) =
             (operations.clone(), self.target.whole_deletions);
+        options.upserts = self.target.upsert().is_some();
         options.version_column.clone_from(&self.target.version_column);
         let expected =
             table.clone().map(|table| operations.iter().fold(table, |it, name| with_text_column(&it, name)));
@@ -346,6 +369,9 @@ impl Job<'_> {
                 "the files have no rows to show the types of their columns",
             ));
         }
+        if !replaces_all && recorded_files(&had).is_empty() {
+            self.require_known_currencies(&survey.findings, &columns).await?;
+        }
         let displaces = replaces_all || self.files.iter().any(|file| had.files.contains_key(file.name()));
         survey.findings =
             survey.findings.beside(&earlier, displaces).with_places_in(&survey.reading.schema());
@@ -368,6 +394,23 @@ impl Job<'_> {
         }
         survey.notes.iter().for_each(|note| (self.say)(note));
         Ok(survey)
+    }
+
+    /// For a table that has no record of files, such as a copy. Its amounts may be in another currency than those `found`.
+    async fn require_known_currencies(&self, found: &Findings, table: &Schema) -> Result<()> {
+        for (name, unit) in found.units().filter(|(_, unit)| *unit != "%") {
+            let Some(column) = find_column(table, name).map(|at| table.field(at)) else { continue };
+            let has_amounts = format!("{} IS NOT NULL", quoted(column.name()));
+            if self.target.reading.type_of(name).is_none() && self.has_row_where(&has_amounts).await? {
+                let why = format!(
+                    "its amounts are in {unit}, and the table has no record of the currency of its own"
+                );
+                let advice =
+                    format!("if that is the same, give --type '{name}={}' once", column_type_name(column));
+                return Err(Error::user(Code::BadValue, format!("column {name:?}: {why}; {advice}")));
+            }
+        }
+        Ok(())
     }
 
     /// A trimmed `'Oslo'` would make a second group beside a `' Oslo'` that an earlier load has stored.
@@ -396,8 +439,8 @@ impl Job<'_> {
     }
 
     async fn has_row_where(&self, condition: &str) -> Result<bool> {
-        let query =
-            Query::new(format!("SELECT 1 FROM {} WHERE {condition} LIMIT 1", quoted(&self.target.table)));
+        let table = quoted(&self.client.stored_name(&self.target.table).await?);
+        let query = Query::new(format!("SELECT 1 FROM {table} WHERE {condition} LIMIT 1"));
         self.client.query(query).try_fold(false, async |_, last| Ok(!last.rows.is_empty())).await
     }
 

@@ -82,28 +82,41 @@ fn may_pass(error: &Error, has_lapsed: bool) -> bool {
 
 /// What the table has had, and what the source has. In this order, a file that another command has just loaded is never taken for one that is gone.
 async fn look(client: &Client, target: &Target) -> Result<(Sources, Arc<Listing>)> {
-    Ok((client.sources(&target.table, None).await?, target.list().await?))
+    let (had, listing) = (client.sources(&target.table, None).await?, target.list().await?);
+    let is_feed = target.upsert().is_some() && !listing.is_table();
+    Ok((had, if is_feed { without_gaps(target, &listing).await? } else { listing }))
+}
+
+/// A listing is not of one moment, so it can have a new file and lack the one before it, whose changes would then be applied
+/// last. All the files that come before the last of the `first` listing were there when it ended, so a second one has them.
+async fn without_gaps(target: &Target, first: &Listing) -> Result<Arc<Listing>> {
+    let last = first.files.iter().map(File::name).max();
+    let mut second = Arc::into_inner(target.list().await?).expect("it has just been made");
+    second.files.retain(|file| Some(file.name()) <= last);
+    Ok(Arc::new(second))
 }
 
 impl Job<'_> {
-    /// A copy of a table has its rows, but not its record of files.
+    /// A copy of a table has its rows, but not its record of files. An upsert cannot double them.
     pub(super) async fn require_unseen_rows(&self, reading: &Arc<Reading>) -> Result<()> {
         let table = &self.target.table;
-        if !self.is_first_sync || self.client.schema(table).await?.is_none() {
+        if !self.is_first_sync || self.target.upsert().is_some() || self.client.schema(table).await?.is_none()
+        {
             return Ok(());
         }
         let (reading, files) = (reading.clone(), self.files.clone());
         let conditions =
             spawn_blocking(move || reading.sample_conditions(files)).await.map_err(Error::bug)??;
-        let mut has_all = !conditions.is_empty();
+        let advice = "first run `ballpark load` on them, with --replace if they are in already";
+        // The copy may have left some rows out, so one is enough. A row with a column that the table lacks is none of its own.
         let unless_passing = |error: Error| if error.is_transient() { Err(error) } else { Ok(false) };
+        let mut has_any = false;
         for condition in conditions {
-            has_all = has_all && self.has_row_where(&condition).await.or_else(unless_passing)?;
+            has_any = has_any || self.has_row_where(&condition).await.or_else(unless_passing)?;
         }
-        if !has_all {
+        if !has_any {
             return Ok(());
         }
-        let advice = "first run `ballpark load` on them, with --replace if they are in already";
         let message = format!(
             "{table} has rows like those of these files, but no record of any file, so nothing was loaded; {advice}"
         );
@@ -210,6 +223,13 @@ async fn catch_up(
         // These files are loaded along with the first that has rows.
         Err(error) if error.code == Code::NoRows && !is_replacement => {
             client.require_safe(&target.table).await.map(|()| false)
+        }
+        // Keys, and the rows that a feed replaces, are checked before the list of files is.
+        Err(error)
+            if [Code::DuplicateKey, Code::BadValue].contains(&error.code)
+                && client.sources(&target.table, None).await?.provenance.files != had.provenance.files =>
+        {
+            Err(Error::user(Code::RepeatedFile, "another command has just loaded files into the table"))
         }
         outcome => outcome.map(|()| true),
     }
