@@ -65,3 +65,4 @@ Those scenarios that run side by side have half the threads that they had. [A mo
 | Tree | First result | After the build |
 |---|---|---|
 | The first fixes, merged | Failed in one test, for a fault of the engine: `rollback::a_cold_start_serves_nobody_*` found that a new refusal also held under `--trust-catalog`. | 23.5 minutes |
+| The same, with that mended | Passed. Eleven waits used over half their limits. | 24.4 minutes |

@@ -39,3 +39,14 @@ Three older cases reject these fixes, and are [replaced](the-changed-tests-of-th
 
 It failed `no_narrowing_on_missing_data` on a lightly optimised build, on four cores at a load of 140. A round arrived 1.09 s after five workers were paused, where 1 s is allowed. Starvation is likely, and not shown.
 Its next run was that of `make test`, on a quiet machine, and passed.
+
+## On the landed build
+
+Each was run once, on the release build of `6c8adf8a`.
+
+| Tests | First result |
+|---|---|
+| The outside tests of known bugs, but for those of the limits and of partial cuts, `JR07` and `JO17` | 778 of 790 passed. Nine failures are open bugs: JU10 to JU16, JW20 and CA42. The others are the three cases that are replaced. |
+| The `slow` tests of mended bugs: `JS01`, `JS07`, `JR07`, `JP06` and `JK05` | All five passed. |
+
+The `slow` tests of open bugs have not been run since they were taken into this suite. Nor has `JO17` been tried with an earlier release's command.
