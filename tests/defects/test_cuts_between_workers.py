@@ -116,7 +116,6 @@ class Query(threading.Thread):
         assert_same(self.seen[-1][1]["rows"], self.cluster.duckdb.execute(self.sql).fetchall())
 
 
-@pytest.mark.xfail(reason="JM01")
 @pytest.mark.slow
 def test_JM01_a_table_is_read_after_an_update_though_three_workers_are_cut_from_the_others(wired):
     cluster, network = wired("--workers 8 --partitions 32 --layout fixed")
@@ -128,7 +127,6 @@ def test_JM01_a_table_is_read_after_an_update_though_three_workers_are_cut_from_
     Query(cluster, "SELECT SUM(x) FROM t", 100).check()
 
 
-@pytest.mark.xfail(reason="JM02")
 @pytest.mark.slow
 def test_JM02_a_query_that_outlasts_a_cut_has_all_its_workers_again(wired):
     limits = [
@@ -195,7 +193,6 @@ def test_JM03_a_time_finds_its_version_though_a_later_change_went_through_a_slow
         assert cluster.sql(f"SELECT COUNT(*) FROM {table}") == [[3]], table
 
 
-@pytest.mark.xfail(reason="JN01")
 @pytest.mark.slow
 def test_JN01_an_exact_only_join_ends_though_the_holders_of_its_partner_are_cut_from_the_others(wired):
     cluster, network = wired("--workers 8 --partitions 32")
@@ -207,7 +204,6 @@ def test_JN01_an_exact_only_join_ends_though_the_holders_of_its_partner_are_cut_
     Query(cluster, sql, 100).check()
 
 
-@pytest.mark.xfail(reason="JN02")
 @pytest.mark.parametrize("total", ["SUM(x)", "SUM(DISTINCT x)"], ids=["estimated", "exact_only"])
 @pytest.mark.slow
 def test_JN02_a_query_that_a_cut_between_workers_holds_up_says_so(wired, total):
@@ -238,7 +234,6 @@ def test_JN02_a_query_that_a_cut_between_workers_holds_up_says_so(wired, total):
     require_news(Query(cluster, sql.format("lanes"), 15))
 
 
-@pytest.mark.xfail(reason="JN03")
 @pytest.mark.slow
 def test_JN03_a_short_cut_does_not_take_a_querys_workers_away_for_good(wired):
     limits = [
@@ -256,7 +251,6 @@ def test_JN03_a_short_cut_does_not_take_a_querys_workers_away_for_good(wired):
     query.check()
 
 
-@pytest.mark.xfail(reason="JN04")
 @pytest.mark.slow
 def test_JN04_a_write_that_is_on_two_hosts_does_not_try_every_other_worker_for_a_third(wired):
     cluster, network = wired("--workers 12 --partitions 32 --layout fixed")
@@ -282,7 +276,6 @@ def test_JN04_a_write_that_is_on_two_hosts_does_not_try_every_other_worker_for_a
     cluster.check("SELECT COUNT(*), SUM(x) FROM t")
 
 
-@pytest.mark.xfail(reason="JN05")
 @pytest.mark.slow
 def test_JN05_a_join_with_estimates_falls_back_though_its_failing_tasks_overlap(wired):
     cluster, network = wired("--workers 8 --partitions 32 --coordinator-flag=--replicated-rows=1000")

@@ -99,6 +99,10 @@ impl Metastore {
     }
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
+        let metastore = self.clone();
+        let router = router.relay(self.peers.clone(), move |address| {
+            metastore.catalog.known().workers.values().any(|worker| worker.address == address)
+        });
         witness::coordinator_routes(membership::routes(router, self), self)
     }
 

@@ -167,7 +167,7 @@ impl Credentials {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(anyone)
             .with_cert_resolver(Arc::new(certificates));
-        server.alpn_protocols = to_any_node.0.alpn_protocols.clone();
+        server.alpn_protocols = [&to_any_node.0.alpn_protocols[..], &[crate::relay::ALPN.into()]].concat();
         server.send_tls13_tickets = 0;
 
         Ok(Self { to_any_node, to_a_coordinator, server: Arc::new(server), coordinators })

@@ -12,7 +12,9 @@
 //!
 //! The same links carry the stages of plans that datafusion-distributed makes and runs (`stages`).
 //!
-//! Nothing here retries. Only the caller knows which other node could answer. But what callers add because a node is
+//! A worker that cannot reach another goes through a coordinator that can (`way`, `relay`), and its callers notice nothing.
+//!
+//! Nothing else here retries. Only the caller knows which other node could answer. But what callers add because a node is
 //! late is paid from one [`Budget`].
 
 mod backoff;
@@ -21,9 +23,11 @@ mod credentials;
 mod lease;
 mod link;
 mod peers;
+mod relay;
 mod router;
 mod server;
 mod stages;
+mod way;
 mod wire;
 
 pub use backoff::Backoff;

@@ -34,7 +34,6 @@ use datafusion_distributed::grpc::BoxCloneSyncChannel;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -47,6 +46,7 @@ use uuid::Uuid;
 
 use crate::credentials::Dialling;
 use crate::lease::{Renew, TERM};
+use crate::way::Way;
 use crate::wire::{self, Frames};
 use crate::{Budget, Credentials, Extra, Request};
 
@@ -76,7 +76,6 @@ const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(300);
 /// A node with more open links than these closes an idle one much sooner. They are enough for a branch of 1,000 workers.
 const FEW_LINKS: usize = 32;
 const CLOSE_SPARE_AFTER: Duration = Duration::from_secs(30);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finds a single broken connection to a node that still answers pulses. Only sent while a reply is due.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
@@ -109,6 +108,7 @@ pub(crate) struct Link {
     origin: Arc<Origin>,
     counters: Arc<Counters>,
     state: Mutex<State>,
+    pub way: watch::Sender<Way>,
     silent: AtomicBool,
     /// Changes at every tick of silence. Requests count these to know when to give up.
     silent_ticks: watch::Sender<()>,
@@ -167,11 +167,33 @@ impl Link {
                 asked_about: Instant::now(),
                 was_there: None,
             }),
+            way: watch::Sender::default(),
             silent: AtomicBool::new(false),
             silent_ticks: watch::Sender::new(()),
             wanted: Notify::new(),
             pinging: tokio::sync::Mutex::default(),
         })
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn silent_ticks(&self) -> watch::Receiver<()> {
+        self.silent_ticks.subscribe()
+    }
+
+    /// Unlike [`Self::is_silent`], this does not keep the node probed.
+    pub fn is_known_silent(&self) -> bool {
+        self.silent.load(Relaxed)
+    }
+
+    /// Whether the node answers a padded pulse on a new connection. Its bytes are no sign of life on the link's own way.
+    pub async fn answers_by(&self, way: watch::Receiver<Way>) -> bool {
+        let channel = self.dial_by(way, &self.origin.credentials.to_any_node, Arc::default());
+        let pulse = wire::encode(&Renew { tasks: Vec::new(), padding: vec![0; PADDING_BYTES] });
+        let Ok(pulse) = pulse else { return false };
+        unary(channel, Renew::METHOD, None, pulse).await.is_ok()
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -384,7 +406,7 @@ impl Link {
     }
 
     /// Whether another connection may be opened, though none is known to be broken.
-    fn may_dial(&self) -> bool {
+    pub fn may_dial(&self) -> bool {
         self.origin.budget.allows(Extra::Retry, Instant::now().into_std())
     }
 
@@ -394,26 +416,48 @@ impl Link {
     }
 
     /// Later requests will open new connections. Those under way keep the old ones.
-    fn hang_up(&self) {
+    pub fn hang_up(&self) {
         let mut state = self.state.lock();
         (state.requests, state.to_a_coordinator, state.pulses) = (None, None, None);
     }
 
     /// A connection that opens when it is first used, and again after it breaks.
-    fn dial(&self, &(ref tls, name): &Dialling) -> BoxCloneSyncChannel {
-        let (address, tls, counters) =
-            (self.address.clone(), TlsConnector::from(tls.clone()), self.counters.clone());
-        let connect = tower::service_fn(move |_| {
-            let (address, tls) = (address.clone(), tls.clone());
+    fn dial(&self, dialling: &Dialling) -> BoxCloneSyncChannel {
+        self.dial_by(self.way.subscribe(), dialling, self.counters.clone())
+    }
+
+    fn dial_by(
+        &self,
+        ways: watch::Receiver<Way>,
+        &(ref tls, name): &Dialling,
+        counters: Arc<Counters>,
+    ) -> BoxCloneSyncChannel {
+        let (address, tls, origin) =
+            (self.address.clone(), TlsConnector::from(tls.clone()), self.origin.clone());
+        let connect_by = move |way: Way| {
+            let (address, tls, origin) = (address.clone(), tls.clone(), origin.clone());
             let (reads, writes) = (counters.clone(), counters.clone());
             async move {
-                let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+                let socket = way.connect(&address, &origin.credentials).await?;
                 reads.connections.fetch_add(1, Relaxed);
-                wire::tune(&socket)?;
                 let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
                 let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
                 let name = ServerName::try_from(name).map_err(io::Error::other)?;
                 tls.connect(name, socket).await.map(TokioIo::new)
+            }
+        };
+        // Requests that are still waiting for their connection follow the link to its next way.
+        let connect = tower::service_fn(move |_| {
+            let (ways, connect_by) = (ways.clone(), connect_by.clone());
+            async move {
+                loop {
+                    let way = ways.borrow().clone();
+                    tokio::select! {
+                        biased;
+                        () = way.abandoned.cancelled() => {}
+                        connected = connect_by(way.clone()) => return connected,
+                    }
+                }
             }
         });
         let _network = self.origin.network.enter();

@@ -1,11 +1,12 @@
 //! The asking side: one handle to every other node.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use datafusion_distributed::ChannelResolver;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
@@ -15,7 +16,7 @@ use uuid::Uuid;
 use crate::lease::Renew;
 use crate::link::{Link, Origin, Traffic, ask, unary};
 use crate::stages::StageChannels;
-use crate::{Budget, Credentials, Extra, Request, wire};
+use crate::{Budget, Credentials, Extra, Request, way, wire};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -26,6 +27,7 @@ pub struct Peers(Arc<Shared>);
 struct Shared {
     origin: Arc<Origin>,
     links: Mutex<HashMap<String, Watched>>,
+    relays: OnceLock<Vec<String>>,
 }
 
 struct Watched {
@@ -39,15 +41,30 @@ impl Peers {
         let (budget, open_links) = Default::default();
         let origin =
             Origin { credentials: credentials.clone(), network: Handle::current(), budget, open_links };
-        Self(Arc::new(Shared { origin: Arc::new(origin), links: Mutex::default() }))
+        Self(Arc::new(Shared { origin: Arc::new(origin), links: Mutex::default(), relays: OnceLock::new() }))
+    }
+
+    /// Names the nodes through which to reach those that cannot be reached directly. Only the first call counts.
+    pub fn set_relays(&self, addresses: &[String]) {
+        self.0.relays.get_or_init(|| addresses.into());
+    }
+
+    pub(crate) fn relays(&self) -> &[String] {
+        self.0.relays.get().map_or(&[], Vec::as_slice)
     }
 
     /// Asks a node, and waits for as long as it shows signs of life. After a transient error, or when
     /// this future is dropped, the request may have been carried out wholly, in part or not at all.
     pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Reply> {
-        let link = self.link(address)?;
-        let sent = unary(link.channel_for::<R>(), R::METHOD, None, wire::encode(request)?);
-        wire::decode(&link.await_reply(None, sent).await?)?
+        let (link, message) = (self.link(address)?, wire::encode(request)?);
+        let abandoned = link.way.borrow().abandoned.clone();
+        let send =
+            || link.await_reply(None, unary(link.channel_for::<R>(), R::METHOD, None, message.clone()));
+        match send().await {
+            // Only workers change their way, and whatever one asks of another may be asked twice.
+            Err(_) if abandoned.is_cancelled() => wire::decode(&send().await?)?,
+            reply => wire::decode(&reply?)?,
+        }
     }
 
     /// Runs a task under a lease, which is renewed while this future lives. Dropping it cancels the task.
@@ -128,6 +145,11 @@ impl Peers {
         self.0.links.lock().get(address).is_some_and(|watched| watched.link.is_silent())
     }
 
+    /// All the nodes that [are so](Self::is_silent).
+    pub fn silent(&self) -> Vec<String> {
+        self.0.links.lock().iter().filter(|(_, it)| it.link.is_silent()).map(|(it, _)| it.clone()).collect()
+    }
+
     /// Whether the node has answered something that was sent to it no longer ago than this.
     pub fn was_there_within(&self, address: &str, lately: Duration) -> bool {
         self.0.links.lock().get(address).is_some_and(|watched| watched.link.was_there_within(lately))
@@ -152,7 +174,13 @@ impl Peers {
             return Ok(watched.link.clone());
         }
         let link = Arc::new(Link::new(address, self.0.origin.clone())?);
-        let watcher = AbortOnDropHandle::new(self.0.origin.network.spawn(link.clone().watch()));
+        let (watched, shared) = (link.clone(), Arc::downgrade(&self.0));
+        let may_detour = !self.relays().is_empty() && !self.relays().iter().any(|relay| relay == address);
+        let watching = async move {
+            let ways = may_detour.then(|| way::keep(&watched, || shared.upgrade().map(Self)));
+            tokio::join!(watched.clone().watch(), OptionFuture::from(ways));
+        };
+        let watcher = AbortOnDropHandle::new(self.0.origin.network.spawn(watching));
         links.insert(address.into(), Watched { link: link.clone(), _watcher: watcher });
         Ok(link)
     }

@@ -16,7 +16,8 @@ use uuid::Uuid;
 
 use crate::credentials::Asker;
 use crate::lease::{Leases, Renew};
-use crate::{Credentials, Lease, Request, StageHost, server, wire};
+use crate::relay::{Hears, Relay};
+use crate::{Credentials, Lease, Peers, Request, StageHost, server, wire};
 
 type Reply = BoxFuture<'static, Result<Bytes>>;
 type CallHandler = Box<dyn Fn(Asker, Bytes) -> Result<Reply> + Send + Sync>;
@@ -27,6 +28,7 @@ pub struct Router {
     tasks: HashMap<&'static str, TaskHandler>,
     leases: Arc<Leases>,
     pub(crate) stage_host: Box<dyn Fn(Uuid) -> Option<StageHost> + Send + Sync>,
+    pub(crate) relay: Option<Arc<Relay>>,
 }
 
 impl Default for Router {
@@ -43,6 +45,7 @@ impl Router {
             tasks: HashMap::new(),
             leases: leases.clone(),
             stage_host: Box::new(|_| None),
+            relay: None,
         };
         router.call(move |renew: Renew| {
             leases.renew(&renew.tasks);
@@ -77,6 +80,15 @@ impl Router {
     pub fn stages(mut self, host: impl Fn(Uuid) -> Option<StageHost> + Send + Sync + 'static) -> Self {
         self.stage_host = Box::new(host);
         self
+    }
+
+    /// Carries connections to the workers that `peers` reach, for those who name this node in [`Peers::set_relays`].
+    pub fn relay(mut self, peers: Peers, is_a_worker: impl Fn(&str) -> bool + Send + Sync + 'static) -> Self {
+        let relay = self.relay.insert(Relay::new(peers, is_a_worker)).clone();
+        self.call(move |Hears(address)| {
+            let relay = relay.clone();
+            async move { Ok(relay.would_carry(&address).await) }
+        })
     }
 
     /// Serves until `shutdown`, and then gives the requests under way a moment to finish.

@@ -23,7 +23,7 @@ use uuid::Uuid;
 
 use crate::credentials::Asker;
 use crate::wire::{self, Frames};
-use crate::{Credentials, Router, stages};
+use crate::{Credentials, Router, relay, stages};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the connections of nodes that vanished without closing them.
@@ -91,6 +91,10 @@ impl Server {
         wire::tune(&socket)?;
         let tls = TlsAcceptor::from(self.credentials.server.clone());
         let socket = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+        if socket.get_ref().1.alpn_protocol() == Some(relay::ALPN) {
+            let relay = self.router.relay.as_ref().ok_or("this node is no relay")?;
+            return Ok(self.closing.run_until_cancelled(relay.carry(socket)).await.unwrap_or(Ok(()))?);
+        }
         let asker = self.credentials.holder_of(socket.get_ref().1.peer_certificates().unwrap_or_default());
         let server = self.clone();
         let service = hyper::service::service_fn(move |request| server.clone().answer(asker, request));

@@ -4,6 +4,7 @@
 //! the link failed, and never that the handler did.
 
 use std::io;
+use std::time::Duration;
 
 use ballpark_error::{Code, Error, Result};
 use ballpark_timezone::RELEASE;
@@ -12,6 +13,7 @@ use http::{HeaderMap, HeaderName, HeaderValue};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
@@ -33,7 +35,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Postcard does not describe itself, so this must rise whenever any message changes shape.
-pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("18");
+pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("19");
 pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
 /// Names the release of the sender's time zone rules. Nodes that differ in those would put one row in different days.
 pub(crate) const TIME_ZONES_HEADER: HeaderName = HeaderName::from_static("ballpark-time-zones");
@@ -55,6 +57,12 @@ pub(crate) const FRAME_BYTES: u32 = 64 << 10;
 /// Requests at once on one connection. As many may be cancelled at once, which HTTP/2 libraries take
 /// for an attack unless told otherwise.
 pub(crate) const MAX_STREAMS: u32 = 8192;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    tune(&socket).map(|()| socket)
+}
 
 /// For both ends of a connection.
 ///
@@ -64,7 +72,7 @@ pub(crate) const MAX_STREAMS: u32 = 8192;
 pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
-        const UNACKNOWLEDGED_FOR: std::time::Duration = std::time::Duration::from_secs(5);
+        const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(5);
         socket2::SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
     }
     socket.set_nodelay(true)

@@ -123,6 +123,7 @@ impl Metastore {
 impl Member {
     /// Joins through these coordinators, calls `joined`, and stays known to them all. Returns only if it is refused.
     pub async fn belong(&self, coordinators: &[String], joined: impl FnOnce()) -> Result<()> {
+        self.peers.set_relays(coordinators);
         let is_joining = AtomicBool::new(true);
         let joining = async {
             self.join(coordinators).await?;
