@@ -229,7 +229,6 @@ def test_JS05_a_cancel_stops_an_aggregation_that_spills(start):
         )
 
 
-@pytest.mark.xfail(reason="JS06")
 @pytest.mark.slow
 def test_JS06_a_cancel_stops_the_making_of_a_partners_codes(start):
     cluster = start(2, "--workers 2 --worker-flag=--threads=2 --worker-flag=--memory=8000")
@@ -278,7 +277,6 @@ def test_JS07_a_coordinator_serves_soon_after_a_cut_from_the_catalog_has_healed(
     assert (waited := time.monotonic() - healed) < 3, f"it refused queries for {waited:.1f} s after the cut had healed"
 
 
-@pytest.mark.xfail(reason="JS08")
 @pytest.mark.slow
 def test_JS08_side_files_keep_to_the_budget_after_updates(start):
     cluster = start(2, "--workers 2 --worker-flag=--threads=2 --coordinator-flag=--projection-budget=30")
@@ -307,7 +305,6 @@ def test_JS08_side_files_keep_to_the_budget_after_updates(start):
     assert (taken := share()) <= 0.33, f"the budget is 30% of the table, and side files take {taken:.0%}"
 
 
-@pytest.mark.xfail(reason="JS09")
 @pytest.mark.slow
 def test_JS09_first_askings_are_answered_by_many_workers_on_one_core(start):
     small = "--worker-flag=--memory=400 --worker-flag=--threads=1 --coordinator-flag=--replicated-rows=100000"
@@ -337,7 +334,6 @@ def test_JS09_first_askings_are_answered_by_many_workers_on_one_core(start):
     )
 
 
-@pytest.mark.xfail(reason="JS10")
 @pytest.mark.slow
 def test_JS10_first_askings_at_once_keep_workers_within_their_memory(start):
     small = "--worker-flag=--threads=2 --worker-flag=--memory=400 --coordinator-flag=--replicated-rows=1000000"

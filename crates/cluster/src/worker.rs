@@ -91,7 +91,8 @@ impl WorkerNode {
         credentials: &Credentials,
         shutdown: CancellationToken,
     ) -> Result<()> {
-        let meter = Meter::new(&self.dir);
+        let layouts = self.layout_store.clone();
+        let meter = Meter::of_worker(&self.dir, move || !layouts.governor.is_idle());
         let mut router = meter.routes(Router::new());
         router = health::routes(router, &self.disk);
         router = self.member.routes(router);

@@ -12,6 +12,7 @@ use arrow::compute::cast;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
+use ballpark_memory::afford;
 use ballpark_sql::widen;
 use ballpark_storage::{EncodedColumns, PartitionId, Position, Rows, Segment, positions, stored_integers};
 use bytes::Bytes;
@@ -50,6 +51,8 @@ pub struct Found {
 }
 
 const SEVERAL: u8 = 2;
+/// What a key takes while it is sorted or looked up, besides the copies that [`afford`] allows for.
+const BYTES_A_KEY: usize = 16;
 
 /// The keys that several askers have sent to one relay, which seeks each of them once.
 pub struct Merged {
@@ -78,6 +81,7 @@ pub struct Partners {
 impl Sought {
     /// `outer` has a column for each of the wanted keys.
     pub fn new(outer: &[ArrayRef], wanted: &Wanted) -> Result<Self> {
+        afford(BYTES_A_KEY * outer[0].len())?;
         // A value that does not fit the table's type becomes NULL, and has no partner.
         let keys: Vec<_> =
             outer.iter().zip(&wanted.keys).map(|(key, (_, to))| cast(key, to)).try_collect()?;
@@ -139,6 +143,7 @@ impl Sought {
     }
 
     fn gather(&self, replies: &[(Sent, Found)], wanted: &Wanted) -> Result<Gathered> {
+        afford(replies.iter().map(|(_, found)| found.rows.decoded_bytes()).sum())?;
         let (mut counts, mut rows) = (vec![0; self.positions.len()], vec![0; self.positions.len()]);
         let (mut next, mut runs) = (0, Vec::new());
         for (sent, found) in replies {
@@ -210,16 +215,22 @@ impl Sent {
 
 /// The rows of these segments that have one of the keys.
 pub fn seek(segments: &[Arc<Segment>], keys: &EncodedColumns, wanted: &Wanted) -> Result<Found> {
+    afford(BYTES_A_KEY * keys.rows())?;
     let (keys, count) = (decode_keys(keys, wanted)?, keys.rows());
     let (all, values) = (positions(Some(&keys[0]), count, 0), stored_integers(&keys[0]));
-    let mut rows = Rows::new();
+    let (mut rows, mut value_bytes) = (Rows::new(), 0);
     for segment in segments {
+        ballpark_memory::carry_on()?;
         let bounds = values.as_ref().zip(segment.stats(wanted.keys[0].0).range);
         let may_have =
             |&at: &usize| bounds.is_none_or(|(values, (low, high))| (low..=high).contains(&values[at]));
         let here = among(&all, segment.info().partition).filter(may_have).map(|at| all[at]).dedup();
+        let before = rows.len();
         push_at(&mut rows, segment, &here.collect_vec())?;
+        let width: f32 = wanted.columns.iter().map(|&(column, _)| segment.stats(column).value_bytes).sum();
+        value_bytes += ((rows.len() - before) as f32 * width) as usize;
     }
+    afford(value_bytes)?;
 
     // Many keys share a position by chance, and any number do if the shard key is only a part of them.
     let mut stored = Dictionary::new(keys.len(), rows.len());

@@ -2,6 +2,7 @@
 //!
 //! [`Layouts`] is a coordinator's side of that, and [`LayoutStore`] a worker's.
 
+mod cache;
 pub mod projection;
 pub mod seek;
 mod service;

@@ -3,19 +3,22 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use ballpark_catalog::Located;
 use ballpark_error::Result;
 use ballpark_replication::{Replication, SegmentStore};
+use ballpark_scheduler::governor::Governor;
 use ballpark_scheduler::pool::Pool;
 use ballpark_transport::Router;
 
 use crate::projection::{self, LayoutOptions, Projections};
 use crate::seek::{self, Seeking};
-use crate::stored::{self, Dealing, KnownChanges, StoredEdges};
+use crate::stored::{self, Dealing, KnownChanges, KnownHoldings, StoredEdges};
 
 pub struct Layouts {
     pub replication: Arc<Replication>,
     pub projections: Projections,
     pub(crate) known_changes: KnownChanges,
+    pub(crate) known_holdings: KnownHoldings,
 }
 
 impl Deref for Layouts {
@@ -32,6 +35,7 @@ impl Layouts {
             replication,
             projections: Projections::new(options),
             known_changes: KnownChanges::default(),
+            known_holdings: KnownHoldings::default(),
         })
     }
 
@@ -49,6 +53,7 @@ pub struct LayoutStore {
     pub pool: Pool,
     /// For short jobs that other workers' jobs wait for.
     pub probes: Pool,
+    pub governor: Governor,
 }
 
 impl Deref for LayoutStore {
@@ -61,16 +66,31 @@ impl Deref for LayoutStore {
 
 impl LayoutStore {
     pub fn open(segment_store: Arc<SegmentStore>, pool: Pool, probes: Pool) -> Result<Arc<Self>> {
-        let (stored, seeking) = (StoredEdges::open(&segment_store.dir)?, Seeking::new(pool.threads()));
-        Ok(Arc::new(Self { segment_store, stored, dealing: Dealing::default(), seeking, pool, probes }))
+        let (stored, seeking) = (StoredEdges::open(&segment_store.dir)?, Seeking::default());
+        let governor = Governor::beside(&pool);
+        Ok(Arc::new(Self {
+            segment_store,
+            stored,
+            dealing: Dealing::default(),
+            seeking,
+            pool,
+            probes,
+            governor,
+        }))
     }
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         stored::worker_routes(seek::routes(projection::worker_routes(router, self), self), self)
     }
 
+    /// Has a segment's side files fetched too, in the background.
+    pub fn note_arrival(&self, segment: Located, is_cached: bool) {
+        self.stored.note_arrival(segment, is_cached);
+        self.governor.note_wish();
+    }
+
     /// Does the background work, for as long as the worker runs.
     pub async fn run(self: &Arc<Self>) {
-        tokio::join!(stored::keep_laid_out(self), stored::keep_ordered(self));
+        stored::keep_laid_out(self).await;
     }
 }

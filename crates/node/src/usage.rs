@@ -30,6 +30,9 @@ pub struct Usage {
     pub memory_capacity_bytes: u64,
     /// The one that its folder is on. Absent if that does not answer.
     pub disk: Option<DiskSpace>,
+    /// A worker has layouts to make that queries have wished for, now or once the next of them comes.
+    #[serde(default)]
+    pub has_background_work: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,11 +60,20 @@ pub struct Meter {
     dir: Arc<tokio::sync::Mutex<PathBuf>>,
     /// The last two, the older first: when each was taken, and the CPU time by then.
     samples: Mutex<[(Instant, Duration); 2]>,
+    has_background_work: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Meter {
     pub fn new(dir: &Path) -> Arc<Self> {
-        Arc::new(Self { dir: Arc::new(dir.to_owned().into()), samples: Mutex::new([sample(); 2]) })
+        Self::of_worker(dir, || false)
+    }
+
+    pub fn of_worker(
+        dir: &Path,
+        has_background_work: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (dir, samples) = (Arc::new(dir.to_owned().into()), Mutex::new([sample(); 2]));
+        Arc::new(Self { dir, samples, has_background_work: Box::new(has_background_work) })
     }
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
@@ -90,6 +102,7 @@ impl Meter {
             memory_bytes: ballpark_memory::held().unwrap_or(0) as u64,
             memory_capacity_bytes: ballpark_memory::capacity() as u64,
             disk,
+            has_background_work: (self.has_background_work)(),
         }
     }
 }

@@ -20,7 +20,6 @@ use ballpark_storage::{Segment, SegmentId, build_scratch_file};
 use hashbrown::HashMap;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::changes::Changes;
 use crate::codes::CodesByRow;
@@ -49,10 +48,11 @@ pub struct ByRow {
     bytes: AtomicUsize,
     filed_bytes: AtomicUsize,
     folder: PathBuf,
-    /// By the greatest key of the segment, since neighbours gather from the same memory, and by the key's columns and version.
-    wishes: Mutex<BTreeMap<(Option<i64>, u128), Wish>>,
-    wished: Notify,
+    wishes: Mutex<BTreeMap<Place, Wish>>,
 }
+
+/// The greatest key of a segment, since neighbours gather from the same memory, and the key's columns and version.
+type Place = (Option<i64>, u128);
 
 /// One column by one route, in all their versions.
 #[derive(Default)]
@@ -87,6 +87,7 @@ pub struct Version {
 
 /// For some columns that one key of one segment leads to.
 pub struct Wish {
+    place: Place,
     segment: Arc<Segment>,
     versions: Vec<Arc<Version>>,
     lapses: Instant,
@@ -95,8 +96,8 @@ pub struct Wish {
 impl ByRow {
     /// Its files have no names, and are made in this folder.
     pub fn within(most_bytes: usize, folder: PathBuf) -> Self {
-        let (columns, bytes, filed_bytes, wishes, wished) = Default::default();
-        Self { columns, most_bytes, bytes, filed_bytes, folder, wishes, wished }
+        let (columns, bytes, filed_bytes, wishes) = Default::default();
+        Self { columns, most_bytes, bytes, filed_bytes, folder, wishes }
     }
 
     /// For one query. Routes that have the same `name` must give a key the same slot in their first partner.
@@ -140,9 +141,8 @@ impl ByRow {
         found
     }
 
-    /// Returns once there may be a wish.
-    pub async fn wished(&self) {
-        self.wished.notified().await;
+    pub fn has_wishes(&self) -> bool {
+        !self.wishes.lock().is_empty()
     }
 
     pub fn next_wish(&self) -> Option<Wish> {
@@ -150,20 +150,29 @@ impl ByRow {
         wishes.map(|(_, wish)| wish).find(|wish| Instant::now() < wish.lapses)
     }
 
-    pub fn grant(&self, Wish { segment, mut versions, .. }: Wish) -> Result<()> {
+    pub fn grant(&self, wish: Wish) -> Result<()> {
+        let outcome = self.make(&wish.segment, wish.versions.clone());
+        if outcome.is_err() && ballpark_memory::carry_on().is_err() {
+            self.wishes.lock().entry(wish.place).or_insert(wish);
+        }
+        outcome
+    }
+
+    fn make(&self, segment: &Arc<Segment>, mut versions: Vec<Arc<Version>>) -> Result<()> {
         let (route, rows) = (versions[0].route.clone(), segment.info().stored_rows);
         let (root, now) = (route.root(), Instant::now());
-        let name = root.key.version_in(&segment);
+        let name = root.key.version_in(segment);
         versions.retain(|it| {
-            self.has_room(it, rows) && matches!(it.look_up(name, &segment, now).0, Kept::Counted(_))
+            self.has_room(it, rows) && matches!(it.look_up(name, segment, now).0, Kept::Counted(_))
         });
         versions.retain(|it| it.is_large || ballpark_memory::is_plentiful());
         if versions.is_empty() || ballpark_memory::is_nearly_full() {
             return Ok(());
         }
         let mut made = versions.iter().map(|it| it.column.codes.room_for(rows as usize)).collect_vec();
-        let mut zones = root.lacking_zones(&segment);
+        let mut zones = root.lacking_zones(segment);
         for batch in batches(&segment.unmasked()) {
+            ballpark_memory::carry_on()?;
             for (version, made) in versions.iter().zip(&mut made) {
                 version.column.codes.append(&version.route.slots(&batch)?, made);
             }
@@ -171,8 +180,9 @@ impl ByRow {
                 zones.add(&route.first_slots(&batch)?);
             }
         }
-        zones.into_iter().for_each(|zones| root.keep_zones(&segment, zones));
+        zones.into_iter().for_each(|zones| root.keep_zones(segment, zones));
         for (version, made) in versions.iter().zip(made) {
+            ballpark_memory::carry_on()?;
             let codes = KeptCodes::new(self.store(version, made, rows)?, version.step);
             let entry = Entry { kept: Kept::Codes(codes.into()), has_had_codes: true, used: now };
             version.kept.segments.lock().insert(name, entry);
@@ -199,6 +209,7 @@ impl ByRow {
     }
 
     pub fn tidy(&self) {
+        self.wishes.lock().retain(|_, wish| Instant::now() < wish.lapses);
         let is_crowded = 2 * self.bytes.load(Relaxed) > self.most_bytes;
         self.forget_unused(if is_crowded { GIVE_WAY_AFTER } else { UNUSED_FOR });
     }
@@ -236,15 +247,10 @@ impl ByRow {
         bytes <= if version.is_large { self.most_bytes } else { self.most_bytes / 2 }
     }
 
-    fn wish(
-        &self,
-        place: (Option<i64>, u128),
-        segment: &Arc<Segment>,
-        version: &Arc<Version>,
-        lapses: Instant,
-    ) {
+    fn wish(&self, place: Place, segment: &Arc<Segment>, version: &Arc<Version>, lapses: Instant) {
         let mut wishes = self.wishes.lock();
         let wish = wishes.entry(place).or_insert_with(|| Wish {
+            place,
             segment: segment.clone(),
             versions: Vec::new(),
             lapses,
@@ -255,7 +261,6 @@ impl ByRow {
             Some(_) => {}
             None => wish.versions.push(version.clone()),
         }
-        self.wished.notify_one();
     }
 }
 

@@ -10,6 +10,8 @@ use arrow::datatypes::DataType;
 use ballpark_error::{Code, Error, Result};
 use ballpark_execute::{Remembered, Segments, digest};
 use ballpark_plan::{JoinedColumn, Widening};
+use ballpark_scheduler::interest::Interest;
+use ballpark_scheduler::pool::blocking;
 use ballpark_sql::Input;
 use ballpark_storage::{Bulk, ColumnSource, ColumnStats, Segment};
 use hashbrown::HashMap;
@@ -18,7 +20,6 @@ use parking_lot::Mutex;
 
 use crate::arrivals::ColumnContent;
 use crate::by_row::ByRow;
-use crate::interest::Interest;
 use crate::joined::Joined;
 use crate::keys::KeyColumns;
 use crate::outliers::Watch;
@@ -40,6 +41,7 @@ pub struct Partners {
     /// Codes in the order of those segments' rows. They only save time, so they crowd out nothing else.
     by_row: Arc<ByRow>,
     array_bytes: usize,
+    /// A build outlives the task that began it, since the query's next task, or another query's, would only begin it again.
     interest: Interest,
 }
 
@@ -133,12 +135,11 @@ impl Partners {
         }
     }
 
-    /// Returns once a task may have wished for codes.
-    pub async fn wished(&self) {
-        self.by_row.wished().await;
+    pub fn has_wishes(&self) -> bool {
+        self.by_row.has_wishes()
     }
 
-    /// The work of making the codes of one segment, unless no wish is left.
+    /// The work of making the codes of one segment, unless no wish is left. If it is told to stop, the wish stays.
     pub fn next_wish(&self) -> Option<impl FnOnce() -> Result<()> + use<>> {
         let (by_row, wish) = (self.by_row.clone(), self.by_row.next_wish()?);
         Some(move || by_row.grant(wish))
@@ -160,14 +161,8 @@ impl Partners {
             None => {
                 let (partners, of_partners) = (self.clone(), request.segments(segments));
                 request.require_room(&of_partners, self.array_bytes)?;
-                let (_waiting, interest) = (self.interest.wait(), self.interest.clone());
-                let made = tokio::task::spawn_blocking(move || {
-                    ballpark_memory::overseen(
-                        move || interest.require_some(),
-                        || request.columns(&partners, &of_partners),
-                    )
-                });
-                let made = made.await.map_err(Error::bug)??;
+                let made =
+                    self.interest.adopt(blocking(move || request.columns(&partners, &of_partners))).await?;
                 pinned.columns.lock().entry(name).or_insert(made).clone()
             }
         };

@@ -22,7 +22,6 @@
 //! kept         those of one segment, and the rows of it that a correction has touched
 //! outliers     the rows that join an outlier
 //! joined       a partner's column as a column of a segment
-//! interest     whether any task still waits for a build
 //! cache        all of those for one worker, and for one query
 //! ```
 
@@ -34,7 +33,6 @@ mod codes;
 mod column;
 mod contents;
 mod hardware;
-mod interest;
 mod interner;
 mod join_index;
 mod joined;

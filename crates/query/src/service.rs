@@ -75,7 +75,7 @@ impl Deref for TaskRunner {
 
 impl SegmentReaders for TaskRunner {
     fn note_arrival(&self, segment: Located, is_cached: bool) {
-        self.stored.note_arrival(segment, is_cached);
+        self.layout_store.note_arrival(segment, is_cached);
     }
 
     fn lately_read(&self) -> LatelyRead {
@@ -103,6 +103,6 @@ impl TaskRunner {
 
     /// Does the background work, for as long as the worker runs.
     pub async fn run(&self) {
-        tokio::join!(self.tasks.tidy(), self.tasks.keep_codes_by_row());
+        tokio::join!(self.tasks.tidy(), self.tasks.keep_codes_by_row(&self.governor));
     }
 }

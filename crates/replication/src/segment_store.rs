@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use ballpark_catalog::Located;
 use ballpark_error::Result;
 use ballpark_metastore::Member;
+use ballpark_scheduler::interest::Interest;
 use ballpark_storage::{Cache, Store};
 use ballpark_transport::Router;
 
@@ -40,6 +41,8 @@ pub struct SegmentStore {
     pub spooler: Arc<Spooler>,
     pub(crate) cache: Cache,
     pub(crate) copies: Copies,
+    /// Whoever waits for a segment that is only to be read asks for it.
+    pub(crate) fetching: Interest,
     readers: OnceLock<Weak<dyn SegmentReaders>>,
 }
 
@@ -58,6 +61,7 @@ impl SegmentStore {
             spooler: Spooler::new(&member.dir, &member.address),
             cache: Cache::open(cache_dir, CACHE_BYTES)?,
             copies: Copies::default(),
+            fetching: Interest::default(),
             readers: OnceLock::new(),
             store,
             member,

@@ -10,7 +10,8 @@
 //! served                   ada bo bot bot bot
 //! ```
 //!
-//! Now and then the oldest goes whatever its load, so that a busy cluster starves nobody.
+//! Now and then the oldest goes whatever its load, so that a busy cluster starves nobody. And the cluster's own work, such as a
+//! starved query's turn, never goes twice in a row while a user's waits, since it is older than all of theirs.
 
 use std::collections::BTreeMap;
 
@@ -52,11 +53,12 @@ pub struct FairQueue<Age, T> {
     users: BTreeMap<u32, BTreeMap<Age, (u8, T)>>,
     len: usize,
     served: u64,
+    was_last_nobodys: bool,
 }
 
 impl<Age, T> Default for FairQueue<Age, T> {
     fn default() -> Self {
-        Self { users: BTreeMap::new(), len: 0, served: 0 }
+        Self { users: BTreeMap::new(), len: 0, served: 0, was_last_nobodys: false }
     }
 }
 
@@ -98,8 +100,11 @@ impl<Age: Ord + Copy, T> FairQueue<Age, T> {
         let heads = self.users.iter().filter(|(user, _)| eligible(**user)).filter_map(|(&user, items)| {
             items.first_key_value().map(|(&age, &(load, _))| (Share { user, load }, age))
         });
-        let (share, age) = heads.min_by_key(|(share, age)| (if is_by_age { 0 } else { share.load }, *age))?;
-        self.served += 1;
+        let is_nobodys = |share: Share| share.user == Share::NOBODY.user;
+        let (share, age) = heads.min_by_key(|&(share, age)| {
+            (self.was_last_nobodys && is_nobodys(share), if is_by_age { 0 } else { share.load }, age)
+        })?;
+        (self.served, self.was_last_nobodys) = (self.served + 1, is_nobodys(share));
         Some((share.user, self.remove(share, age)?))
     }
 }
@@ -125,6 +130,14 @@ mod tests {
     #[test]
     fn one_users_work_is_served_by_age_whatever_the_loads() {
         assert_eq!(served(&[("ada", 90), ("ada", 3), ("ada", 0)]), [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_turn_of_many_short_tasks_alternates_with_the_analysts() {
+        let mut queue = FairQueue::default();
+        (0..4).for_each(|age| queue.push(Share::NOBODY, age, age));
+        (4..6).for_each(|age| queue.push(Share::new("ada", 0), age, age));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop())), [0, 4, 1, 5, 2, 3]);
     }
 
     #[test]

@@ -197,7 +197,7 @@ impl Pool {
         self.twin_of(self.threads)
     }
 
-    pub fn twin_of(&self, threads: usize) -> Self {
+    pub(crate) fn twin_of(&self, threads: usize) -> Self {
         Self::with(threads, self.background.give_way.unwrap_or(give_way))
     }
 

@@ -33,7 +33,7 @@ mod wire;
 pub use backoff::Backoff;
 pub use budget::{Budget, Extra};
 pub use credentials::Credentials;
-pub use lease::Lease;
+pub use lease::{Lease, awake_for};
 pub use link::Traffic;
 pub use peers::Peers;
 pub use router::Router;

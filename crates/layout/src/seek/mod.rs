@@ -7,11 +7,13 @@
 //! Where the holders are many, the keys go by way of [relays](ballpark_replication::grid), so that no worker calls all the others.
 
 mod batches;
+mod room;
 
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use ballpark_catalog::{Located, SegmentSpec, Snapshot, Table};
@@ -20,7 +22,8 @@ use ballpark_execute::seek::{Found, Merged, Sent, Sought, Wanted, has_repeated_k
 use ballpark_node::with;
 use ballpark_replication::copies;
 use ballpark_replication::grid::Grid;
-use ballpark_scheduler::pool::{Pool, Priority, thread_time};
+use ballpark_scheduler::governor::Rank;
+use ballpark_scheduler::pool::{Priority, thread_time};
 use ballpark_storage::{EncodedColumns, LargeKeys, PartitionId, Segment, SegmentId};
 use ballpark_transport::{Peers, Request, Router};
 use futures::future::{BoxFuture, Either, select};
@@ -33,7 +36,11 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use self::batches::Batches;
+pub use self::room::Reservation;
+use self::room::Room;
+pub(crate) use self::room::{BYTES_A_VALUE, bytes_of_a_row};
 use crate::LayoutStore;
+use crate::cache::weighed;
 
 /// A node that is waited for gets pulses, so hundreds of workers must not each wait for all the others.
 const ASKED_AT_ONCE: usize = 32;
@@ -47,8 +54,8 @@ const GATHER_FOR: (Duration, Duration) = (Duration::from_millis(10), Duration::f
 const GATHER_AT_MOST: Duration = Duration::from_millis(400);
 /// A worker that has lost to a hedge is asked last for so long. Otherwise every exchange would wait out its patience.
 const ASKED_LAST_FOR: Duration = Duration::from_secs(20);
-/// With one thread, a holder's short seeks would queue behind the long merges that it does as a relay.
-const LEAST_RESERVED: usize = 2;
+/// The replies of one exchange may always take one part in so many of the memory.
+const FEW_REPLIES: usize = 64;
 const FORGET_PROOFS_AFTER: Duration = Duration::from_secs(3600);
 
 /// Where the segments of a table lie.
@@ -77,7 +84,7 @@ pub struct Spent {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Lane {
     Shared(Priority),
-    /// Those that make missing side files. They give way to no query, since queries stay dear until they are done.
+    /// The governor's, for missing side files.
     Reserved,
 }
 
@@ -92,7 +99,6 @@ impl Lane {
         matches!(self, Self::Shared(Priority::Urgent { .. }))
     }
 
-    /// On threads that never wait for another worker's.
     async fn run<T: Send + 'static>(
         self,
         node: &LayoutStore,
@@ -100,7 +106,7 @@ impl Lane {
     ) -> Result<T> {
         match self {
             Self::Shared(priority) => node.probes.run(priority, work).await,
-            Self::Reserved => node.seeking.reserved.run(Priority::FIRST, work).await,
+            Self::Reserved => node.governor.compute(Rank::Awaited, work).await,
         }
     }
 }
@@ -145,23 +151,18 @@ impl Request for FindRepeats {
 pub struct Seeking {
     /// For a subject and a partition, the segments among whose rows no key repeats, each with how many rows it had then.
     proofs: Cache<(u128, PartitionId), Arc<HashMap<SegmentId, u64>>>,
-    reserved: Pool,
     /// The workers that have lately lost to a hedge.
     slow: Cache<String, ()>,
     batches: Batches<EncodedColumns, Answer>,
+    pub(crate) room: Room,
 }
 
-impl Seeking {
-    /// For a worker that computes on so many threads.
-    pub fn new(threads: usize) -> Self {
-        let proofs = Cache::builder().time_to_idle(FORGET_PROOFS_AFTER).build();
+impl Default for Seeking {
+    fn default() -> Self {
+        let bytes = |proof: &Arc<HashMap<_, _>>| proof.capacity() * size_of::<(SegmentId, u64)>();
+        let proofs = weighed(bytes).time_to_idle(FORGET_PROOFS_AFTER).build();
         let slow = Cache::builder().time_to_live(ASKED_LAST_FOR).build();
-        Self {
-            proofs,
-            slow,
-            reserved: Pool::new((threads / 2).max(LEAST_RESERVED)),
-            batches: Batches::default(),
-        }
+        Self { proofs, slow, batches: Batches::default(), room: Room::of(ballpark_memory::total()) }
     }
 }
 
@@ -175,6 +176,8 @@ struct Exchange<'a> {
     lane: Lane,
     /// How many calls it has made, and how many of those have ended.
     calls: watch::Sender<(usize, usize)>,
+    /// The bytes of the replies so far.
+    received: AtomicUsize,
 }
 
 /// Whom an asker sends some of its keys.
@@ -204,7 +207,14 @@ impl Holdings {
         (sought, wanted): (&Sought, &Wanted),
         lane: impl Into<Lane>,
     ) -> Result<(Vec<(Sent, Found)>, Spent)> {
-        let exchange = Exchange { node, sought, wanted, lane: lane.into(), calls: watch::Sender::default() };
+        let exchange = Exchange {
+            node,
+            sought,
+            wanted,
+            lane: lane.into(),
+            calls: watch::Sender::default(),
+            received: 0.into(),
+        };
         let (mut direct, mut relayed) = (self.0.iter().collect_vec(), Vec::new());
         let partitions = self.0.iter().filter_map(|lot| lot.partition.map(|it| it.of)).min();
         let holders = self.0.iter().filter(|lot| lot.partition.is_some()).flat_map(|lot| &lot.holders);
@@ -372,11 +382,19 @@ impl<'a> Exchange<'a> {
         let (found, cpu, bytes_moved) = if target.address == self.node.address {
             answer(self.node.clone(), request).await?
         } else {
-            let (found, cpu, beyond) = self.node.peers.run(target.address, &request).await?;
+            let asking = self.node.peers.run_with_room(target.address, &request, |bytes| self.afford(bytes));
+            let ((found, cpu, beyond), ()) = asking.await?;
             let bytes = request.keys.bytes() + found.bytes();
             (found, cpu, beyond + bytes as u64)
         };
         Ok(vec![(sent, found, Spent { cpu, bytes_moved, ..Spent::default() })])
+    }
+
+    /// Only a reply tells how long a partner's texts are.
+    fn afford(&self, reply: usize) -> Result<()> {
+        let all = self.received.fetch_add(reply, Relaxed) + reply;
+        let fits = all < ballpark_memory::total() / FEW_REPLIES || ballpark_memory::has_room_for(all);
+        if fits { Ok(()) } else { Err(ballpark_memory::shortage()) }
     }
 
     /// A small load's segments are fetched, since every key would have to go to their few holders.
@@ -463,6 +481,7 @@ async fn seek_merged(
         wanted: &wanted,
         lane,
         calls: watch::Sender::default(),
+        received: 0.into(),
     };
     let (replies, spent) = summed(exchange.ask_holders(lots.iter().collect()).await?);
     let (answers, splitting) = lane.run(&node, move || timed(|| merged.answers(&replies, &wanted))).await?;

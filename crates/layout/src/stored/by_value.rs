@@ -1,8 +1,8 @@
 //! Giving a task's dealt segments their [order by value](ballpark_storage::ByValue), and making its side files.
 //!
 //! A worker orders a table by a column once a few queries have searched it for some of that column's values. It does so in
-//! the background, a segment at a time, from the dealt side files, and only while tasks keep coming. So no query waits for
-//! it, and a cancel ends it. A segment that lacks any file which a task would read is searched as before.
+//! the background, a segment at a time, from the dealt side files. So no query waits for it.
+//! A segment that lacks any file which a task would read is searched as before.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -11,18 +11,19 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::DataType;
 use ballpark_error::{Code, Result};
 use ballpark_plan::{Way, WorkerPlan};
-use ballpark_scheduler::pool::Priority;
+use ballpark_scheduler::governor::{Rank, When};
 use ballpark_storage::{ColumnSource, Segment, SegmentId, SideFiles, SideName, ValueIndex};
 use itertools::Itertools;
 use moka::sync::Cache;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use scopeguard::ScopeGuard;
 use uuid::Uuid;
 
 use super::deal::{columns_read, fits_in_memory};
 use super::join::{Join, digest};
 use super::lay_out::distrust;
 use crate::LayoutStore;
+use crate::cache::weighed;
 
 /// An order costs some twenty searches of its table, so a column that is searched once or twice gets none.
 const LEAST_QUERIES: usize = 3;
@@ -33,14 +34,13 @@ const LEAST_ROWS: u64 = 4096;
 const LONGEST_TEXT: u32 = 256;
 /// Orders are made only while all side files together stay within this share of their budget. The others gain more.
 const SHARE_OF_BUDGET: f64 = 0.75;
-/// No segment is begun later than this after the last task of a dealt table, so a cancel leaves the worker idle.
-const WORKS_FOR: Duration = Duration::from_secs(1);
 /// A wish keeps its files open.
 const WISHES_LAST: Duration = Duration::from_secs(60);
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
 /// So does an index, and that does not count as a use of its file.
 const INDEXES_LAST: Duration = Duration::from_secs(10);
-const MOST_INDEXES: u64 = 16 << 10;
+/// What an open index keeps in memory, at most, for the largest segment.
+const BYTES_AN_INDEX: usize = 16 << 10;
 const MOST_COLUMNS: u64 = 1024;
 
 /// What a worker remembers of its orders.
@@ -50,11 +50,10 @@ pub struct Orders {
     indexes: Cache<SegmentId, Arc<ValueIndex>>,
     /// By the id of their index, and when each was last made.
     wishes: Mutex<BTreeMap<SegmentId, (Order, Instant)>>,
-    last_task: Mutex<Instant>,
-    woken: Notify,
 }
 
 /// The files of one segment in one order.
+#[derive(Clone)]
 struct Order {
     key: Dealt,
     /// The key among them.
@@ -77,23 +76,13 @@ impl Default for Orders {
     fn default() -> Self {
         Self {
             queries: Cache::builder().max_capacity(MOST_COLUMNS).time_to_idle(QUERIES_COUNT_FOR).build(),
-            indexes: Cache::builder().max_capacity(MOST_INDEXES).time_to_live(INDEXES_LAST).build(),
+            indexes: weighed(|_| BYTES_AN_INDEX).time_to_live(INDEXES_LAST).build(),
             wishes: Mutex::default(),
-            last_task: Instant::now().into(),
-            woken: Notify::new(),
         }
     }
 }
 
 impl Orders {
-    /// For every task that reads a dealt table.
-    pub fn note_task(&self) {
-        *self.last_task.lock() = Instant::now();
-        if !self.wishes.lock().is_empty() {
-            self.woken.notify_one();
-        }
-    }
-
     pub(super) fn tidy(&self) {
         self.wishes.lock().retain(|_, (_, made)| made.elapsed() < WISHES_LAST);
         self.indexes.run_pending_tasks();
@@ -121,12 +110,10 @@ impl Orders {
         let earlier = wishes.remove(&order.index().1).into_iter().flat_map(|(it, _)| it.columns);
         let columns = order.columns.iter().cloned().chain(earlier).unique_by(|it| it.meaning).collect();
         wishes.insert(order.index().1, (Order { columns, ..order }, Instant::now()));
-        self.woken.notify_one();
     }
 
     fn next_wish(&self) -> Option<Order> {
-        let is_wanted = self.last_task.lock().elapsed() < WORKS_FOR;
-        is_wanted.then(|| self.wishes.lock().pop_first())?.map(|(_, (order, _))| order)
+        self.wishes.lock().pop_first().map(|(_, (order, _))| order)
     }
 }
 
@@ -144,10 +131,10 @@ impl Order {
 
     /// Returns whether there was room for all the files that it lacked.
     fn make(&self, node: &LayoutStore) -> Result<bool> {
-        let (files, (most, mut taken)) = (&node.stored.files, node.stored.room(&node.store)?);
-        let mut put = |name: SideName, file: &[u8]| {
-            taken += file.len() as u64;
-            taken as f64 <= SHARE_OF_BUDGET * most as f64 && files.put(name, file).is_ok()
+        let files = &node.stored.files;
+        let put = |name: SideName, file: &[u8]| {
+            let has_room = node.stored.take_room(&node.store, file.len() as u64, SHARE_OF_BUDGET);
+            has_room == Ok(true) && files.put(name, file).is_ok()
         };
         let (orders, (name, id)) = (&node.dealing.orders, self.index());
         if orders.index(self, files)?.is_none()
@@ -157,6 +144,7 @@ impl Order {
         }
         let Some(index) = orders.index(self, files)? else { return Ok(false) };
         for column in self.columns.iter().filter(|it| open(files, self.file_of(it)).is_none()) {
+            ballpark_memory::carry_on()?;
             let (name, id) = self.file_of(column);
             if !put(name, &index.reorder(id, &column.file, &column.data_type)?) {
                 return Ok(false);
@@ -193,6 +181,7 @@ pub fn order_by_value(
             }
             None if is_popular && order.columns.iter().all(|it| fits_in_memory(segment, it.column)) => {
                 orders.wish(order);
+                node.governor.note_wish();
             }
             None => {}
         }
@@ -264,20 +253,26 @@ impl<'a> Driver<'a> {
 }
 
 /// Runs for as long as the worker does.
-pub async fn keep_ordered(node: &Arc<LayoutStore>) {
-    let (orders, pool) = (&node.dealing.orders, node.pool.twin_of(1));
-    loop {
-        orders.woken.notified().await;
-        while let Some(order) = orders.next_wish().filter(|_| !ballpark_memory::is_nearly_full()) {
-            let (worker, segment) = (node.clone(), order.name.segment);
-            match pool.run(Priority::Background, move || order.make(&worker)).await {
-                Ok(true) => {}
-                Err(error) if error.code == Code::Corrupt => distrust(node, vec![segment]).await,
-                outcome => {
-                    tracing::debug!(?outcome, "could not order a segment by value");
-                    tokio::time::sleep(WAIT_FOR_ROOM).await;
-                }
-            }
+pub(super) async fn keep_ordered(node: &Arc<LayoutStore>) {
+    let is_due = || !node.dealing.orders.wishes.lock().is_empty();
+    node.governor.attend(When::Behind, is_due, || order_next(node)).await;
+}
+
+async fn order_next(node: &Arc<LayoutStore>) -> Duration {
+    let orders = &node.dealing.orders;
+    let Some(order) = orders.next_wish().filter(|_| !ballpark_memory::is_nearly_full()) else {
+        return Duration::ZERO;
+    };
+    let (worker, unfinished) = (node.clone(), scopeguard::guard(order.clone(), |order| orders.wish(order)));
+    let outcome = node.governor.compute(Rank::Saving, move || order.make(&worker)).await;
+    let segment = ScopeGuard::into_inner(unfinished).name.segment;
+    match outcome {
+        Ok(true) => {}
+        Err(error) if error.code == Code::Corrupt => distrust(node, vec![segment]).await,
+        outcome => {
+            tracing::debug!(?outcome, "could not order a segment by value");
+            return WAIT_FOR_ROOM;
         }
     }
+    Duration::ZERO
 }

@@ -1,9 +1,8 @@
 //! Giving a task [dealt](Segment::dealt) segments, and making their side files.
 //!
 //! A task that lacks files gathers the same rows from the stored order, so it pays for what it reads and no more. It deals a
-//! segment itself only where that is the cheaper way to its own rows. It leaves the rest to one thread of its worker, which
-//! gives way to no query, since queries stay dear until it is done. That thread begins with the segments that are gathered
-//! from most, and works under the same [consent](super::consent) as laying out, so a cancel stops it.
+//! segment itself only where that is the cheaper way to its own rows. It leaves the rest to its worker's
+//! [governor](ballpark_scheduler::governor), which begins with the segments that are gathered from most.
 //!
 //! Each holder deals its own copy, since a file costs about as much to send as to make.
 
@@ -15,17 +14,18 @@ use arrow::datatypes::DataType;
 use ballpark_error::{Code, Result};
 use ballpark_execute::Stop;
 use ballpark_plan::{Filter, WorkerPlan};
-use ballpark_scheduler::pool::Priority;
+use ballpark_scheduler::governor::{Rank, When};
 use ballpark_storage::{Segment, SegmentId, SideName};
 use itertools::Itertools;
 use moka::sync::Cache;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use scopeguard::ScopeGuard;
 
 use super::by_value::Orders;
-use super::consent::Needed;
 use super::join::digest;
+use super::terms::Terms;
 use crate::LayoutStore;
+use crate::cache::weighed;
 
 /// About so many rows can be dealt in the time that it takes to gather one.
 const DEALT_PER_GATHERED: f64 = 8.0;
@@ -33,7 +33,8 @@ const DEALT_PER_GATHERED: f64 = 8.0;
 const ALLOWANCE: u64 = 65_536;
 /// A view keeps its files open, and does not count as a use of them, so it is soon made again.
 const VIEWS_LAST: Duration = Duration::from_secs(10);
-const MOST_VIEWS: u64 = 16 << 10;
+/// A view has a source for every column of its table, read or not.
+const BYTES_A_COLUMN: usize = 128;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
 /// A column is left to be gathered if dealing it would take more than one part in so many of the memory.
 const SHARE_OF_MEMORY: usize = 16;
@@ -47,7 +48,6 @@ pub struct Dealing {
     under_way: Mutex<HashSet<SegmentId>>,
     lacked_room: Mutex<Option<Instant>>,
     wishes: Mutex<HashMap<SegmentId, Wish>>,
-    wished: Notify,
     pub orders: Orders,
 }
 
@@ -60,14 +60,14 @@ struct Wish {
     /// The shares of its rows that they have read, in all.
     gathered: f64,
     last: Instant,
-    _needed: Needed,
 }
 
 impl Default for Dealing {
     fn default() -> Self {
-        let views = Cache::builder().max_capacity(MOST_VIEWS).time_to_live(VIEWS_LAST).build();
-        let (under_way, lacked_room, wishes, wished, orders) = Default::default();
-        Self { views, under_way, lacked_room, wishes, wished, orders }
+        let views =
+            weighed(|view: &Arc<Segment>| BYTES_A_COLUMN * view.width()).time_to_live(VIEWS_LAST).build();
+        let (under_way, lacked_room, wishes, orders) = Default::default();
+        Self { views, under_way, lacked_room, wishes, orders }
     }
 }
 
@@ -101,7 +101,6 @@ impl Dealing {
             wish.gathered += earlier.gathered;
         }
         wishes.insert(id, wish);
-        self.wished.notify_one();
     }
 
     fn take_next(&self) -> Option<Wish> {
@@ -119,8 +118,7 @@ impl Dealing {
 /// One task's need of one table.
 pub struct Dealer<'a> {
     pub node: &'a LayoutStore,
-    /// What side files may take, as a multiple of the segments.
-    pub budget: f64,
+    pub terms: &'a Terms,
     /// Its [identity](ballpark_sql::Edition::table).
     pub table: u64,
     /// Of the rows of the segments.
@@ -138,7 +136,7 @@ impl Dealer<'_> {
         columns_of: impl Fn(&Segment) -> Columns,
     ) -> Result<Vec<Arc<Segment>>> {
         let (&Self { node, table, share, .. }, dealing) = (self, &self.node.dealing);
-        *node.stored.budget.lock() = Some(self.budget);
+        node.stored.heed(self.terms);
         let rows = |at: usize| segments[at].info().stored_rows;
         let mut allowance = if share * DEALT_PER_GATHERED >= 1.0 { u64::MAX } else { ALLOWANCE };
         let mut views = segments.to_vec();
@@ -150,14 +148,14 @@ impl Dealer<'_> {
                 continue;
             }
             let lacking = lacking(node, segment, &columns);
-            if !lacking.is_empty() && self.budget > 0.0 && !dealing.lacks_room() {
+            if !lacking.is_empty() && self.terms.budget > 0.0 && !dealing.lacks_room() {
                 if rows(at) <= allowance {
                     allowance -= rows(at);
                     make_files(node, (segment, table), &lacking, self.stop)?;
                 } else {
-                    let (segment, last, _needed) =
-                        (segment.clone(), Instant::now(), node.stored.consent.need());
-                    dealing.wish(Wish { segment, table, columns: lacking, gathered: share, last, _needed });
+                    let (segment, last) = (segment.clone(), Instant::now());
+                    dealing.wish(Wish { segment, table, columns: lacking, gathered: share, last });
+                    node.governor.note_wish();
                 }
             }
             let files =
@@ -174,27 +172,26 @@ impl Dealer<'_> {
 
 /// Runs for as long as the worker does.
 pub(super) async fn keep_dealt(node: &Arc<LayoutStore>) {
-    let (dealing, consent, pool) = (&node.dealing, &node.stored.consent, node.pool.twin_of(1));
-    loop {
-        dealing.wished.notified().await;
-        while dealing.has_wishes() {
-            consent.until_given().await;
-            let Some(wish) = dealing.take_next().filter(|_| !dealing.lacks_room()) else { continue };
-            let (worker, Wish { segment, table, columns, .. }) = (node.clone(), wish.clone());
-            let deal = move || {
-                let lacking = lacking(&worker, &segment, &columns);
-                make_files(&worker, (&segment, table), &lacking, &ballpark_memory::carry_on)
-            };
-            tokio::select! {
-                outcome = pool.run(Priority::FIRST, deal) => match outcome {
-                    Ok(()) => {}
-                    Err(error) if error.code == Code::Corrupt => node.distrust(&[wish.segment.file_id()]).await,
-                    Err(error) => tracing::debug!(%error, "could not deal a segment"),
-                },
-                () = consent.until_lapsed() => dealing.wish(wish),
-            }
-        }
+    node.governor.attend(When::Behind, || node.dealing.has_wishes(), || deal_next(node)).await;
+}
+
+async fn deal_next(node: &Arc<LayoutStore>) -> Duration {
+    let dealing = &node.dealing;
+    let Some(wish) = dealing.take_next().filter(|_| !dealing.lacks_room()) else { return Duration::ZERO };
+    let (worker, Wish { segment, table, columns, .. }) = (node.clone(), wish.clone());
+    let deal = move || {
+        let lacking = lacking(&worker, &segment, &columns);
+        make_files(&worker, (&segment, table), &lacking, &ballpark_memory::carry_on)
+    };
+    let unfinished = scopeguard::guard(wish, |wish| dealing.wish(wish));
+    let outcome = node.governor.compute(Rank::Cure, deal).await;
+    let Wish { segment, .. } = ScopeGuard::into_inner(unfinished);
+    match outcome {
+        Ok(()) => {}
+        Err(error) if error.code == Code::Corrupt => node.distrust(&[segment.file_id()]).await,
+        Err(error) => tracing::debug!(%error, "could not deal a segment"),
     }
+    Duration::ZERO
 }
 
 fn file(node: &LayoutStore, segment: &Segment, column: usize) -> Option<Arc<Segment>> {

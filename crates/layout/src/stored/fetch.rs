@@ -2,7 +2,7 @@
 //!
 //! That is done for every segment that comes from another worker: by repair, by rebalancing or for a stand-in. No copy
 //! waits for it, and no failure is tried again. A worker also does it before it lays a segment out by itself.
-//! Queries have set off a stand-in's, so that needs [consent](super::consent), and a cancel stops it.
+//! Queries have set off a stand-in's, so that runs under the governor's lease, and a cancel stops it.
 //!
 //! A file is of use only with a log of its partner's changes since it was made, so a worker that has no such log takes
 //! the sender's. What comes is checked as a worker's own files are: its id when it is opened, and its checksums when read.
@@ -17,6 +17,7 @@ use ballpark_catalog::Located;
 use ballpark_error::{Code, Error, Result};
 use ballpark_execute::stored::Change;
 use ballpark_node::with;
+use ballpark_scheduler::governor::When;
 use ballpark_scheduler::pool::blocking;
 use ballpark_storage::{SegmentId, SideName};
 use ballpark_transport::{Request, Router};
@@ -25,8 +26,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::arrivals::Arrivals;
 use super::claims::by_holder;
 use super::folder::About;
 use super::follow;
@@ -35,7 +37,9 @@ use crate::LayoutStore;
 const LIST_WITHIN: Duration = Duration::from_secs(2);
 const SEND_WITHIN: Duration = Duration::from_secs(20);
 /// By then a stand-in that no query has needed is forgotten.
-const WAIT_FOR_CONSENT: Duration = Duration::from_secs(120);
+pub(super) const STAND_INS_LAST: Duration = Duration::from_secs(120);
+/// Segments come many at a time, and a holder is asked about them together.
+const GATHER_FOR: Duration = Duration::from_millis(200);
 
 /// Say which side files you have for these segments.
 #[derive(Serialize, Deserialize)]
@@ -79,7 +83,7 @@ pub(super) fn routes(router: Router, node: &Arc<LayoutStore>) -> Router {
             let names = names.filter(|name| segments.contains(&name.segment)).collect_vec();
             let columns = names.iter().map(|name| name.column).unique();
             let abouts = columns.filter_map(|column| Some((column, stored.read_about(column)?))).collect();
-            let (budget, coordinators) = (*stored.budget.lock(), stored.coordinators.lock().clone());
+            let (budget, coordinators) = (stored.budget.lock().share, stored.coordinators.lock().clone());
             Ok(Offer { names, abouts, budget, coordinators })
         });
         disk.unless_reads_stick(offering).await
@@ -100,24 +104,18 @@ pub(super) fn routes(router: Router, node: &Arc<LayoutStore>) -> Router {
 
 /// Runs for as long as the worker does.
 pub(super) async fn follow_arrivals(node: &Arc<LayoutStore>) {
-    let (consent, [kept, cached]) = (&node.stored.consent, &node.stored.arrivals);
-    let for_copies = async {
-        loop {
-            side_files(node, &kept.next(&node.address).await, |_| true).await;
-        }
+    let fetch = async |arrivals: &Arrivals| {
+        sleep(GATHER_FOR).await;
+        let segments = arrivals.list(&node.address);
+        side_files(node, &segments, |_| true).await;
+        arrivals.remove(&segments);
+        Duration::ZERO
     };
-    let for_stand_ins = async {
-        loop {
-            let segments = cached.next(&node.address).await;
-            while timeout(WAIT_FOR_CONSENT, consent.until_given()).await.is_ok() {
-                tokio::select! {
-                    () = side_files(node, &segments, |_| true) => break,
-                    () = consent.until_lapsed() => {}
-                }
-            }
-        }
-    };
-    tokio::join!(for_copies, for_stand_ins);
+    let [kept, cached] = &node.stored.arrivals;
+    tokio::join!(
+        node.governor.attend(When::Always, || !kept.is_empty(), || fetch(kept)),
+        node.governor.attend(When::Leased, || !cached.is_empty(), || fetch(cached)),
+    );
 }
 
 /// Fetches the wanted files for which this worker has none. The holder that answers first is asked first.
@@ -175,8 +173,7 @@ async fn accept(
         let worker = node.clone();
         let keep = move || {
             let stored = &worker.stored;
-            let own = *stored.budget.lock();
-            *stored.budget.lock() = own.or(budget);
+            budget.inspect(|&theirs| _ = stored.budget.lock().share.get_or_insert(theirs));
             if !stored.make_room(&worker.store, bytes.len() as u64)? {
                 return Err(Error::transient(Code::NoRoom, "side files have taken their budget"));
             }

@@ -10,32 +10,31 @@ use std::time::{Duration, Instant};
 use ballpark_catalog::Located;
 use ballpark_error::{Error, Result};
 use ballpark_execute::stored::{Change, Laid, Mark, Taken};
-use ballpark_storage::{PartitionId, Segment, SideFile, SideFiles, SideName, Store};
+use ballpark_storage::{Kept, PartitionId, Segment, SegmentId, SideFile, SideFiles, SideName, Store};
 use ballpark_transport::Peers;
 use itertools::Itertools;
 use moka::sync::Cache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::arrivals::Arrivals;
+use super::budget::{Budget, DescribeHolding};
 use super::claims::Claims;
-use super::consent::Consent;
 use super::deal::Dealing;
 use super::follow::{self, Follower, Followers};
+use super::forward::Outbox;
 use super::join::Join;
 use super::terms::Terms;
-use super::wishes::{FORGET_AFTER, Wishes, Work};
+use super::wishes::{FORGET_AFTER, Wishes};
 
 const ABOUT: &str = "about";
 /// A side file has values that its partner may since have deleted, so an unread one is not kept for longer.
 pub(super) const UNUSED_FOR: Duration = Duration::from_secs(24 * 3600);
-/// The same where the worker does not keep its segment: one that was replaced, or only fetched to be read.
+/// The same where its segment has left its table, or was only fetched to be read.
 const ORPHANED_FOR: Duration = Duration::from_secs(30);
 /// A file that has been unread for so long gives way to a new one.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(3600);
-const RECOUNT_AFTER: Duration = Duration::from_secs(2);
 /// A task waits so long to learn what has changed. Then it reads as if it had no side files.
 const WAIT_FOR_CHANGES: Duration = Duration::from_millis(400);
 const MOST_KNOWN_DISTINCT: u64 = 16 << 10;
@@ -44,20 +43,15 @@ pub struct StoredEdges {
     pub(super) files: SideFiles,
     pub(super) followers: Followers,
     pub(super) wishes: Mutex<Wishes>,
-    /// Tells of a wish that is due.
-    pub(super) wished: Notify,
-    pub consent: Consent,
+    pub(super) outbox: Outbox,
     pub(super) claims: Claims,
     /// Of the segments that it keeps, and of those that it has only cached.
     pub(super) arrivals: [Arrivals; 2],
     /// As the last task that read side files named them.
     pub(super) coordinators: Mutex<Arc<[String]>>,
-    /// What side files may take, as a multiple of the worker's segments. It is unknown until a task has said.
-    pub(super) budget: Mutex<Option<f64>>,
+    pub(super) budget: Mutex<Budget>,
     /// The partitions of partners that have no key twice, each by the partner's keys and mark.
     pub(super) distinct: Cache<(u128, Mark, PartitionId), ()>,
-    /// When the budget was last counted, and the bytes of it that have not been given out since.
-    room_left: Mutex<Option<(Instant, u64)>>,
     started: Instant,
 }
 
@@ -80,27 +74,24 @@ pub(super) struct Extent {
 impl StoredEdges {
     /// Of the worker that has this folder.
     pub fn open(dir: &Path) -> Result<Self> {
-        let (followers, wishes, wished, consent, budget, room_left) = Default::default();
+        let (followers, wishes, outbox, budget) = Default::default();
         let (claims, arrivals, coordinators) = Default::default();
         let (files, distinct) = (SideFiles::open(dir.join("side"))?, Cache::new(MOST_KNOWN_DISTINCT));
         Ok(Self {
             files,
             followers,
             wishes,
-            wished,
-            consent,
+            outbox,
             claims,
             arrivals,
             coordinators,
             budget,
             distinct,
-            room_left,
             started: Instant::now(),
         })
     }
 
-    /// Has a segment's side files fetched too, in the background.
-    pub fn note_arrival(&self, segment: Located, is_cached: bool) {
+    pub(crate) fn note_arrival(&self, segment: Located, is_cached: bool) {
         self.arrivals[usize::from(is_cached)].note(segment);
     }
 
@@ -109,9 +100,30 @@ impl StoredEdges {
         self.wishes.lock().widened_tables()
     }
 
-    pub fn has_more_to_lay_out(&self) -> bool {
-        let wishes = self.wishes.lock();
-        wishes.is_due(Work::Making) || wishes.is_due(Work::Renewing) || self.consent.is_needed()
+    pub(super) fn heed(&self, terms: &Terms) {
+        *self.coordinators.lock() = terms.coordinators.clone();
+        let mut budget = self.budget.lock();
+        (budget.share, budget.version) = (Some(terms.budget), budget.version.max(terms.version));
+    }
+
+    /// Asks which segments of the worker with this name are current, unless it has no cause to doubt the last answer.
+    pub(super) async fn learn_holding(&self, peers: &Peers, name: &str) -> Result<()> {
+        let coordinators = self.coordinators.lock().clone();
+        let (version, holding) = {
+            let budget = self.budget.lock();
+            (budget.version, budget.holding.clone())
+        };
+        let is_known = holding.is_some_and(|known| {
+            known.version >= version
+                && self.files.list().iter().all(|it| known.current.contains(&it.name.segment))
+        });
+        if is_known || coordinators.is_empty() {
+            return Ok(());
+        }
+        let told = follow::ask_any(peers, &coordinators, &DescribeHolding(name.into())).await;
+        // An old answer would have the files of all later segments swept.
+        self.budget.lock().holding = told.as_ref().ok().cloned().map(Arc::new);
+        told.map(drop)
     }
 
     /// The follower of a join's partner, whose log has a query's mark if that could be had in time.
@@ -125,7 +137,7 @@ impl StoredEdges {
         let first = Change::between(mark, mark, version);
         let follower = self.followers.of(self.files.dir(), (table, *identity), first).await?;
         follower.ask_from_now_on(&terms.coordinators);
-        *self.coordinators.lock() = terms.coordinators.clone();
+        self.heed(terms);
         if follower.log().step_of(mark).is_none() {
             let (follower, peers) = (follower.clone(), peers.clone());
             let catching_up = tokio::spawn(async move { follower.catch_up(&peers, Some(version)).await });
@@ -178,26 +190,31 @@ impl StoredEdges {
         postcard::from_bytes(&fs::read(self.about(column)).ok()?).ok()
     }
 
-    /// The bytes that side files may take, and those that they do.
-    pub(super) fn room(&self, store: &Store) -> Result<(u64, u64)> {
-        let kept: u64 = store.list()?.iter().map(|segment| segment.bytes).sum();
-        let most = self.budget.lock().map_or(u64::MAX, |budget| (budget * kept as f64) as u64);
-        Ok((most, self.files.list().iter().map(|file| file.bytes).sum()))
+    /// Counts anew. Returns the bytes that side files may take, and those that they do.
+    fn recount(&self, segments: &[Kept]) -> (u64, u64) {
+        let taken = self.files.list().iter().map(|file| file.bytes).sum();
+        let mut budget = self.budget.lock();
+        budget.counted = Some((segments.iter().map(|segment| segment.bytes).sum(), taken));
+        budget.room().unwrap_or_default()
     }
 
-    /// Whether so many more bytes fit the budget, once files that have long been unread have given way.
-    pub(super) fn make_room(&self, store: &Store, bytes: u64) -> Result<bool> {
+    /// Whether so many more bytes fit within this part of the budget.
+    pub(super) fn take_room(&self, store: &Store, bytes: u64, part: f64) -> Result<bool> {
         // Counting takes a walk through both folders, which is dearer than making a small file.
-        if let Some((counted, left)) = &mut *self.room_left.lock()
-            && counted.elapsed() < RECOUNT_AFTER
-            && *left >= bytes
-        {
-            *left -= bytes;
+        if self.budget.lock().take(bytes, part) {
             return Ok(true);
         }
-        let (most, taken) = self.room(store)?;
-        *self.room_left.lock() = Some((Instant::now(), most.saturating_sub(taken + bytes)));
-        self.shrink((most, taken), bytes, GIVES_WAY_AFTER)
+        self.recount(&store.list()?);
+        Ok(self.budget.lock().take(bytes, part))
+    }
+
+    /// Whether they fit the budget, once files that have long been unread have given way.
+    pub(super) fn make_room(&self, store: &Store, bytes: u64) -> Result<bool> {
+        if self.take_room(store, bytes, 1.0)? {
+            return Ok(true);
+        }
+        let room = self.budget.lock().room().unwrap_or_default();
+        self.shrink(room, bytes, GIVES_WAY_AFTER)
     }
 
     fn shrink(&self, (most, mut taken): (u64, u64), coming: u64, if_unused_for: Duration) -> Result<bool> {
@@ -213,13 +230,15 @@ impl StoredEdges {
 
     /// Removes the files whose segments have gone, those that nobody reads, and those beyond the budget.
     pub(super) fn sweep(&self, store: &Store, dealing: &Dealing) -> Result<()> {
-        let kept: HashSet<_> = store.list()?.into_iter().map(|segment| segment.id).collect();
+        let (segments, holding) = (store.list()?, self.budget.lock().holding.clone());
+        let is_current = |id: &SegmentId| holding.as_ref().is_none_or(|it| it.current.contains(id));
+        let kept: HashSet<_> = segments.iter().map(|segment| segment.id).filter(is_current).collect();
         let is_kept = |id, unused| unused < if kept.contains(&id) { UNUSED_FOR } else { ORPHANED_FOR };
         self.wishes.lock().forget_idle(is_kept);
         dealing.forget_idle(|id, idle| idle < FORGET_AFTER && is_kept(id, idle));
         let files = self.files.list().into_iter();
         files.filter(|it| !is_kept(it.name.segment, it.unused())).for_each(|it| self.files.remove(it.name));
-        self.shrink(self.room(store)?, 0, Duration::ZERO)?;
+        self.shrink(self.recount(&segments), 0, Duration::ZERO)?;
 
         let described: HashSet<_> =
             self.files.list().iter().map(|file| self.about(file.name.column)).collect();

@@ -15,7 +15,7 @@ use ballpark_error::{Error, Result};
 use ballpark_execute::stored::{Change, ChangeLog, Mark};
 use ballpark_replication::copies::first_reply;
 use ballpark_scheduler::pool::blocking;
-use ballpark_transport::Peers;
+use ballpark_transport::{Peers, Request};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
@@ -96,10 +96,7 @@ impl Follower {
         let (since, reached) = log.head();
         let request =
             ListChanges { table: self.table.clone(), since, at_least: reached.max(version.unwrap_or(0)) };
-        let mut asked = Vec::from_iter(coordinators.iter().map(String::as_str));
-        asked.shuffle(&mut rand::rng());
-        asked.sort_by_key(|address| peers.is_silent(address));
-        let Changes { changes, through: now } = first_reply(peers, &mut asked, &request, HEDGE_AFTER).await?;
+        let Changes { changes, through: now } = ask_any(peers, &coordinators, &request).await?;
         if !changes.is_empty() {
             let path = self.path.clone();
             let append = move || {
@@ -149,6 +146,17 @@ impl Follower {
             *self.log.lock() = Arc::new(shorter);
         }
     }
+}
+
+pub(super) async fn ask_any<R: Request>(
+    peers: &Peers,
+    coordinators: &[String],
+    request: &R,
+) -> Result<R::Reply> {
+    let mut asked = Vec::from_iter(coordinators.iter().map(String::as_str));
+    asked.shuffle(&mut rand::rng());
+    asked.sort_by_key(|address| peers.is_silent(address));
+    first_reply(peers, &mut asked, request, HEDGE_AFTER).await
 }
 
 /// The file of the log of a table with this identity.

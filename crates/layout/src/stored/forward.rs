@@ -2,14 +2,15 @@
 //!
 //! A worker wishes only for what its own tasks read, and one holder may get all of a partition's tasks for as long as
 //! it is well. The other would then have to seek every key just when the first is lost. A file also costs far less to
-//! send than to make, so a segment is sought once, however many copies it has.
+//! send than to make, so a segment is sought once, however many copies it has. Sending is a part of laying out, so a cancel stops it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use ballpark_node::with;
+use ballpark_scheduler::governor::When;
 use ballpark_scheduler::pool::blocking;
 use ballpark_storage::SideName;
 use ballpark_transport::{Request, Router};
@@ -59,47 +60,60 @@ impl KeepSideFile {
 /// The files that have yet to be sent. It holds only their names, so a holder that is away costs no memory.
 #[derive(Default)]
 pub(super) struct Outbox {
-    due: Mutex<Vec<Delivery>>,
+    /// For each holder that is due any. One stays listed until it has arrived.
+    due: Mutex<HashMap<String, VecDeque<(NewFile, Instant)>>>,
     posted: Notify,
 }
 
-struct Delivery {
-    holder: String,
-    file: NewFile,
-    posted: Instant,
-}
-
 impl Outbox {
-    pub fn post(&self, holders: &[String], file: NewFile) {
-        let delivery =
-            |holder: &String| Delivery { holder: holder.clone(), file: file.clone(), posted: Instant::now() };
-        self.due.lock().extend(holders.iter().map(delivery));
+    pub fn post(&self, holders: &[String], file: &NewFile) {
+        for holder in holders {
+            self.due.lock().entry(holder.clone()).or_default().push_back((file.clone(), Instant::now()));
+        }
         self.posted.notify_one();
     }
 
-    /// Runs for as long as the worker does.
-    pub async fn deliver(&self, node: &Arc<LayoutStore>) {
-        // Each holder is sent one file at a time, so one that is slow or away holds up no other.
-        let (mut turns, mut under_way) =
-            (HashMap::<_, Arc<tokio::sync::Mutex<()>>>::new(), FuturesUnordered::new());
+    /// Each holder is sent one file at a time, so one that is slow or away holds up no other.
+    async fn deliver(&self, node: &Arc<LayoutStore>) {
+        let (mut served, mut under_way) = (HashSet::new(), FuturesUnordered::new());
         loop {
-            for delivery in std::mem::take(&mut *self.due.lock()) {
-                let turn = turns.entry(delivery.holder.clone()).or_default().clone();
-                under_way.push(async move {
-                    let _turn = turn.lock().await;
-                    while delivery.posted.elapsed() < GIVE_UP_AFTER
-                        && Box::pin(send(node, &delivery)).await.is_err_and(|it| it.is_transient())
-                    {
-                        sleep(RETRY_AFTER).await;
-                    }
-                });
+            for holder in self.due.lock().keys().filter(|&holder| served.insert(holder.clone())) {
+                under_way.push(self.deliver_to(node, holder.clone()));
             }
             tokio::select! {
                 () = self.posted.notified() => {}
-                Some(()) = under_way.next() => {}
+                holder = under_way.next() => match holder {
+                    Some(holder) => _ = served.remove(&holder),
+                    None => return,
+                },
             }
         }
     }
+
+    async fn deliver_to(&self, node: &Arc<LayoutStore>, holder: String) -> String {
+        let first = || self.due.lock().get(&holder)?.front().cloned();
+        while let Some((file, posted)) = first() {
+            while posted.elapsed() < GIVE_UP_AFTER
+                && Box::pin(send(node, &holder, &file)).await.is_err_and(|it| it.is_transient())
+            {
+                sleep(RETRY_AFTER).await;
+            }
+            let mut due = self.due.lock();
+            due.get_mut(&holder).and_then(VecDeque::pop_front);
+            due.retain(|_, files| !files.is_empty());
+        }
+        holder
+    }
+}
+
+/// Runs for as long as the worker does.
+pub(super) async fn keep_forwarding(node: &Arc<LayoutStore>) {
+    let outbox = &node.stored.outbox;
+    let deliver = async || {
+        outbox.deliver(node).await;
+        Duration::ZERO
+    };
+    node.governor.attend(When::Leased, || !outbox.due.lock().is_empty(), deliver).await;
 }
 
 pub(super) fn routes(router: Router, node: &Arc<LayoutStore>) -> Router {
@@ -109,7 +123,7 @@ pub(super) fn routes(router: Router, node: &Arc<LayoutStore>) -> Router {
     router.task(move |request, _| keep(request))
 }
 
-async fn send(node: &Arc<LayoutStore>, Delivery { holder, file, .. }: &Delivery) -> Result<()> {
+async fn send(node: &Arc<LayoutStore>, holder: &str, file: &NewFile) -> Result<()> {
     let (worker, name) = (node.clone(), file.name);
     match blocking(move || worker.stored.files.read(name)).await? {
         Some(bytes) => KeepSideFile(file.clone(), bytes.into()).send(node, holder).await,
@@ -123,7 +137,6 @@ async fn keep(node: Arc<LayoutStore>, KeepSideFile(file, bytes): KeepSideFile) -
     let log = node.stored.follow(&node.peers, &about.join, (name.mark, &terms)).await?.log();
     blocking(move || {
         let (stored, own) = (&node.stored, node.stored.files.find(name.segment, name.column));
-        *stored.budget.lock() = Some(terms.budget);
         let is_newer = own.is_none_or(|own| log.step_of(own.name.mark) < log.step_of(name.mark));
         let added = (bytes.len() as u64).saturating_sub(own.map_or(0, |own| own.bytes));
         if is_newer && node.store.keeps(name.segment) && stored.make_room(&node.store, added)? {

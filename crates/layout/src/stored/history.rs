@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::cache::weighed;
 use crate::{LayoutStore, Layouts};
 
 /// A change of more rows than this is known only by the range of their keys. A worker takes 20 bytes to list one.
@@ -93,7 +94,8 @@ pub struct KnownChanges(Cache<(Mark, Mark), Arc<OnceCell<Change>>>);
 
 impl Default for KnownChanges {
     fn default() -> Self {
-        Self(Cache::builder().time_to_live(REMEMBER_FOR).build())
+        let bytes = |known: &Arc<OnceCell<Change>>| known.get().map_or(0, |it| size_of_val(&*it.positions));
+        Self(weighed(bytes).time_to_live(REMEMBER_FOR).build())
     }
 }
 
@@ -107,7 +109,7 @@ struct Step {
 /// A segment that differs across a step, with its other version if it is on both sides.
 type Touched<'a> = (&'a Arc<Stored>, Option<&'a Arc<Stored>>);
 
-pub fn coordinator_routes(router: Router, layouts: &Arc<Layouts>) -> Router {
+pub(super) fn coordinator_routes(router: Router, layouts: &Arc<Layouts>) -> Router {
     router.call(with(layouts, list_changes))
 }
 
@@ -140,8 +142,14 @@ async fn list_changes(layouts: Arc<Layouts>, request: ListChanges) -> Result<Cha
         (after, version) = (before, version - 1);
     }
     let change = async |step: Step| {
-        let known = layouts.known_changes.0.get_with((mark(&step.before), mark(&step.after)), Arc::default);
-        known.get_or_try_init(|| step.change(&layouts, &latest)).await.cloned()
+        let (all, marks) = (&layouts.known_changes.0, (mark(&step.before), mark(&step.after)));
+        let known = all.get_with(marks, Arc::default);
+        let is_new = !known.initialized();
+        let change = known.get_or_try_init(|| step.change(&layouts, &latest)).await.cloned();
+        if is_new {
+            all.insert(marks, known); // to be weighed again
+        }
+        change
     };
     let changes = stream::iter(steps.into_iter().rev()).map(change).buffered(4).try_collect().await?;
     Ok(Changes { changes, through: latest.version })

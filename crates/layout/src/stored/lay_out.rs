@@ -2,13 +2,13 @@
 //! partners' changes, and sweeping.
 //!
 //! Missing files are made in *passes*. A pass takes as many segments as its memory allows, leaves out those that another
-//! holder has done or is doing, and seeks the distinct keys of the rest in one exchange, for all the wanted columns. Its
-//! threads give way to no query, or the queries that seek would keep their own cure from running. A pass waits for the
-//! last of its holders, so two run side by side, and one computes while the other waits. Files that are merely
-//! out of date are made again one segment at a time, on threads that do give way.
+//! holder has done or is doing, and seeks the distinct keys of the rest in one exchange, for all the wanted columns. A pass
+//! waits for the last of its holders, so two run side by side, and one computes while the other waits. Files that are merely out
+//! of date are made again one segment at a time. The [governor](ballpark_scheduler::governor) says when, and on which threads.
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
@@ -17,60 +17,49 @@ use ballpark_error::{Code, Error, Result};
 use ballpark_execute::stored::{
     Laid, Mark, Standing, StoredEdge, Taken, all_values, sought_together, values_for_side_files,
 };
-use ballpark_scheduler::pool::{Pool, Priority, blocking};
+use ballpark_scheduler::governor::{Rank, When};
+use ballpark_scheduler::pool::{Priority, blocking};
 use ballpark_storage::{Segment, SegmentId, SideName, build_side_file};
 use itertools::Itertools;
+use scopeguard::ScopeGuard;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::by_value::keep_ordered;
 use super::deal::keep_dealt;
 use super::fetch;
 use super::folder::About;
 use super::follow::Follower;
-use super::forward::{NewFile, Outbox};
+use super::forward::{NewFile, keep_forwarding};
 use super::join::Seeker;
 use super::read::RENEW_AFTER;
 use super::wishes::{Order, Work};
 use crate::LayoutStore;
-use crate::seek::Lane;
+use crate::seek::{BYTES_A_VALUE, Lane, bytes_of_a_row};
 
-/// The questions of a dashboard come together, and their columns are best laid out together.
-const GATHER_WISHES_FOR: Duration = Duration::from_millis(300);
+/// While wishes ripen, others may come that are ripe sooner.
+const LOOK_EVERY: Duration = Duration::from_millis(300);
 const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(2);
 /// A join is given up, until a task wishes for it again, once so many passes in a row have failed for a passing cause.
 const MOST_FAILURES: u32 = 5;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
-/// The holder that a segment was left to may fail at it, or be stopped by a cancel.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 /// A pass may take one part in so many of the memory. As a relay, its worker needs about as much again.
 const SHARE_OF_MEMORY: usize = 32;
-/// What a row takes while its key is sought, and what each of its values adds.
-const BYTES_A_ROW: usize = 64;
-const BYTES_A_VALUE: usize = 32;
 /// A cancel must not wait for the sorting of more keys than this.
 const MOST_ROWS: usize = 2 << 20;
-/// A pass that is broken off is lost, so the next has half the rows, down to one part in two to this power.
+/// A pass that is broken off or lacks memory is lost, so the next has half the rows, down to one part in two to this power.
 const MOST_HALVINGS: u32 = 5;
 
 /// Runs for as long as the worker does.
 pub async fn keep_laid_out(node: &Arc<LayoutStore>) {
-    let (outbox, [to_make, to_help, to_renew]) = (Arc::new(Outbox::default()), <[Notify; 3]>::default());
-    let wake = async {
-        loop {
-            node.stored.wished.notified().await;
-            to_make.notify_one();
-            to_renew.notify_one();
-        }
-    };
     tokio::join!(
-        wake,
-        grant_wishes(node, Work::Making, (&to_make, Some(&to_help)), &outbox),
-        grant_wishes(node, Work::Making, (&to_help, None), &outbox),
-        grant_wishes(node, Work::Renewing, (&to_renew, None), &outbox),
+        grant_wishes(node, Work::Making),
+        grant_wishes(node, Work::Making),
+        grant_wishes(node, Work::Renewing),
         keep_dealt(node),
-        outbox.deliver(node),
+        keep_ordered(node),
+        keep_forwarding(node),
         fetch::follow_arrivals(node),
         tidy(node)
     );
@@ -87,81 +76,85 @@ pub async fn distrust(node: &Arc<LayoutStore>, segments: Vec<SegmentId>) {
     _ = blocking(check).await;
 }
 
-/// The `helper` is woken whenever there is more to do than one pass can take.
-async fn grant_wishes(
-    node: &Arc<LayoutStore>,
-    work: Work,
-    (wished, helper): (&Notify, Option<&Notify>),
-    outbox: &Arc<Outbox>,
-) {
-    let (stored, pool, mut halvings) = (&node.stored, &node.pool.twin_of(1), 0);
-    loop {
-        wished.notified().await;
-        sleep(GATHER_WISHES_FOR).await;
-        let (_needed, mut left, mut failures) = (stored.consent.need(), Vec::new(), 0);
-        while stored.wishes.lock().is_due(work) {
-            stored.consent.until_given().await;
-            let most_rows =
-                |columns| if work == Work::Making { rows_of_a_pass(columns) >> halvings } else { 0 };
-            let Some(order) = stored.wishes.lock().take_next(work, most_rows) else { break };
-            helper.filter(|_| stored.wishes.lock().is_due(work)).inspect(|it| it.notify_one());
-            let outcome = tokio::select! {
-                outcome = lay_out(node, (pool, work), order.clone(), outbox.clone()) => outcome,
-                () = stored.consent.until_lapsed() => {
-                    stored.wishes.lock().put_back(work, order);
-                    halvings = MOST_HALVINGS.min(halvings + 1);
-                    continue;
-                }
-            };
-            halvings = halvings.saturating_sub(1);
-            failures = if outcome.is_ok() { 0 } else { failures + 1 };
-            match outcome {
-                Ok(segments) => left.extend((!segments.is_empty()).then_some(Order { segments, ..order })),
-                Err(error) => {
-                    tracing::debug!(%error, "could not lay out a join");
-                    if error.is_transient() && error.code != Code::NoRoom && failures < MOST_FAILURES {
-                        stored.wishes.lock().put_back(work, order);
-                    } else {
-                        let order = stored.wishes.lock().give_up(work, order);
-                        if error.code == Code::NoRoom {
-                            remove_outdated(node, order, outbox.clone()).await;
-                        }
-                    }
-                    sleep(if error.code == Code::NoRoom { WAIT_FOR_ROOM } else { WAIT_AFTER_FAILURE }).await;
-                }
-            }
-            if !left.is_empty() && !stored.wishes.lock().is_due(work) {
-                sleep(LOOK_AGAIN_AFTER).await;
-                left.drain(..).for_each(|order| stored.wishes.lock().put_back(work, order));
-            }
-        }
+/// How the last passes of one kind have gone.
+#[derive(Default)]
+struct Setbacks {
+    halvings: AtomicU32,
+    failures: AtomicU32,
+}
+
+async fn grant_wishes(node: &Arc<LayoutStore>, work: Work) {
+    let (is_due, setbacks) = (|| node.stored.wishes.lock().is_due(work), Setbacks::default());
+    node.governor.attend(When::Behind, is_due, || grant_next(node, work, &setbacks)).await;
+}
+
+/// Makes one pass. Returns how long to wait before the next.
+async fn grant_next(node: &Arc<LayoutStore>, work: Work, setbacks: &Setbacks) -> Duration {
+    let (wishes, Setbacks { halvings, failures }) = (&node.stored.wishes, setbacks);
+    let wait = wishes.lock().until_ripe(work);
+    if !wait.is_zero() {
+        return wait.min(LOOK_EVERY);
     }
+    let halved = halvings.load(Relaxed);
+    let most_rows = |columns| if work == Work::Making { rows_of_a_pass(columns) >> halved } else { 0 };
+    let Some(order) = wishes.lock().take_next(work, most_rows) else { return Duration::ZERO };
+    let put_back = |order| wishes.lock().put_back(work, order);
+
+    halvings.store(MOST_HALVINGS.min(halved + 1), Relaxed);
+    let unfinished = scopeguard::guard(order.clone(), put_back);
+    let outcome = lay_out(node, work, order).await;
+    let order = ScopeGuard::into_inner(unfinished);
+    let lacks_memory = outcome.as_ref().is_err_and(|error| error.code == Code::OutOfMemory);
+    if !lacks_memory {
+        halvings.store(halved.saturating_sub(1), Relaxed);
+    }
+
+    let error = match outcome {
+        Ok(left) => {
+            failures.store(0, Relaxed);
+            wishes.lock().leave_to_others(work, Order { segments: left, ..order });
+            return Duration::ZERO;
+        }
+        Err(error) => error,
+    };
+    tracing::debug!(%error, "could not lay out a join");
+    let may_pass = lacks_memory || error.is_transient() && error.code != Code::NoRoom;
+    if may_pass && failures.fetch_add(1, Relaxed) + 1 < MOST_FAILURES {
+        put_back(order);
+        return WAIT_AFTER_FAILURE;
+    }
+    failures.store(0, Relaxed);
+    let order = wishes.lock().give_up(work, order);
+    if error.code != Code::NoRoom {
+        return WAIT_AFTER_FAILURE;
+    }
+    remove_outdated(node, order).await;
+    WAIT_FOR_ROOM
 }
 
 fn rows_of_a_pass(columns: usize) -> u64 {
-    MOST_ROWS.min(ballpark_memory::total() / SHARE_OF_MEMORY / (BYTES_A_ROW + BYTES_A_VALUE * columns)) as u64
+    MOST_ROWS.min(ballpark_memory::total() / SHARE_OF_MEMORY / bytes_of_a_row(columns)) as u64
 }
 
 /// Returns the segments that it has left to other holders.
 async fn lay_out(
     node: &Arc<LayoutStore>,
-    (pool, work): (&Pool, Work),
+    work: Work,
     mut order: Order,
-    outbox: Arc<Outbox>,
 ) -> Result<Vec<(Arc<Segment>, Vec<String>)>> {
     order.segments.iter_mut().for_each(|(_, holders)| holders.retain(|it| *it != node.address));
     let mut left = Vec::new();
-    let (lane, priority, _claim) = match work {
+    let (lane, rank, _claim) = match work {
         Work::Making => {
             let (own, claim) = consult_holders(node, &order).await;
             left.extend(order.segments.extract_if(.., |(segment, _)| !own.contains(&segment.file_id())));
-            (Lane::Reserved, Priority::FIRST, Some(claim))
+            (Lane::Reserved, Rank::Cure, Some(claim))
         }
-        Work::Renewing => (Priority::Background.into(), Priority::Background, None),
+        Work::Renewing => (Priority::Background.into(), Rank::Saving, None),
     };
     let ids = order.segments.iter().map(|(segment, _)| segment.file_id()).collect_vec();
-    let pass = Pass { node: node.clone(), runtime: Handle::current(), order, lane, outbox };
-    let outcome = pool.run(priority, move || pass.make_files()).await;
+    let pass = Pass { node: node.clone(), runtime: Handle::current(), order, lane };
+    let outcome = node.governor.compute(rank, move || pass.make_files()).await;
     if outcome.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
         node.distrust(&ids).await;
         distrust(node, ids).await;
@@ -170,8 +163,8 @@ async fn lay_out(
 }
 
 /// A file that there is no room to replace would keep its partner's deleted values for as long as tasks read it.
-async fn remove_outdated(node: &Arc<LayoutStore>, order: Order, outbox: Arc<Outbox>) {
-    let pass = Pass { node: node.clone(), runtime: Handle::current(), order, lane: Lane::Reserved, outbox };
+async fn remove_outdated(node: &Arc<LayoutStore>, order: Order) {
+    let pass = Pass { node: node.clone(), runtime: Handle::current(), order, lane: Lane::Reserved };
     let remove = move || {
         pass.remove_outdated();
         Ok(())
@@ -200,7 +193,6 @@ struct Pass {
     runtime: Handle,
     order: Order,
     lane: Lane,
-    outbox: Arc<Outbox>,
 }
 
 /// A file that is to be made.
@@ -353,7 +345,8 @@ impl Pass {
         self.require_room((file.len() as u64).saturating_sub(due.freed))?;
         let about = About { join: join.clone(), column: due.taken.column };
         self.node.stored.put(&about, name, &file)?;
-        self.outbox.post(holders, NewFile { about, name, terms: partner.terms.clone() });
+        self.node.stored.outbox.post(holders, &NewFile { about, name, terms: partner.terms.clone() });
+        self.node.governor.note_wish();
         Ok(())
     }
 
@@ -370,8 +363,12 @@ async fn tidy(node: &Arc<LayoutStore>) {
     loop {
         sleep(TIDY_EVERY).await;
         node.dealing.tidy();
+        stored.arrivals[1].forget_older_than(fetch::STAND_INS_LAST);
         if stored.is_idle() && !node.dealing.has_wishes() {
             continue;
+        }
+        if let Err(error) = stored.learn_holding(&node.peers, &node.name).await {
+            tracing::debug!(%error, "could not learn which segments are current");
         }
         let worker = node.clone();
         if let Err(error) = blocking(move || worker.stored.sweep(&worker.store, &worker.dealing)).await {

@@ -9,9 +9,10 @@
 //! history    on a coordinator: the keys that each change of a table touched
 //! follow     on a worker: the log of those
 //! wishes     which segments to lay out next
-//! consent    when that may be done, so that a cancel stops it
+//! finishing  letting that go on once a query has ended uncancelled
 //! claims     which of a segment's holders lays it out
-//! folder     what a worker keeps, within the budget
+//! budget     what side files may take
+//! folder     what a worker keeps, within that
 //! read       a task's columns
 //! deal       a task's dealt segments, and making their side files, which lie in the same folder
 //! by_value   the same rows in the order of a column that is often searched
@@ -24,12 +25,13 @@
 //! ```
 
 mod arrivals;
+mod budget;
 mod by_value;
 mod carry;
 mod claims;
-mod consent;
 mod deal;
 mod fetch;
+mod finishing;
 mod folder;
 mod follow;
 mod forward;
@@ -45,14 +47,13 @@ use std::sync::Arc;
 
 use ballpark_transport::Router;
 
-pub(crate) use self::by_value::keep_ordered;
+pub(crate) use self::budget::KnownHoldings;
 pub use self::by_value::{best_key, order_by_value};
-pub use self::consent::WishingWorkers;
 pub(crate) use self::deal::Dealing;
 pub use self::deal::{Dealer, columns_dealt};
+pub use self::finishing::WishingWorkers;
 pub(crate) use self::folder::StoredEdges;
 pub(crate) use self::history::KnownChanges;
-pub use self::history::coordinator_routes;
 pub use self::join::{LazyHoldings, remote_columns};
 pub use self::lay_out::distrust;
 pub(crate) use self::lay_out::keep_laid_out;
@@ -60,10 +61,14 @@ pub use self::read::Reader;
 pub use self::show::laid_out;
 pub(crate) use self::show::{LaidOut, SideFileReport};
 pub use self::terms::Terms;
-use crate::LayoutStore;
+use crate::{LayoutStore, Layouts};
+
+pub fn coordinator_routes(router: Router, layouts: &Arc<Layouts>) -> Router {
+    budget::coordinator_routes(history::coordinator_routes(router, layouts), layouts)
+}
 
 pub fn worker_routes(router: Router, node: &Arc<LayoutStore>) -> Router {
-    let router = node.stored.claims.clone().routes(node.stored.consent.routes(router));
+    let router = node.stored.claims.clone().routes(finishing::routes(router, node));
     let router = carry::routes(fetch::routes(router, node), node);
     forward::routes(show::routes(history::worker_routes(router, node), node), node)
 }

@@ -20,7 +20,7 @@ use super::join::{Join, LazyHoldings, Partner, Seeker, digest};
 use super::terms::Terms;
 use super::wishes::Need;
 use crate::LayoutStore;
-use crate::seek::Spent;
+use crate::seek::{Reservation, Spent};
 
 /// A file that is being patched is made again at this age, since it has values that the partner has deleted.
 pub(super) const RENEW_AFTER: Duration = Duration::from_secs(3600);
@@ -41,6 +41,8 @@ pub struct Reader<'a> {
     pub priority: Priority,
     pub lease: Lease,
     pub spent: Arc<Mutex<Spent>>,
+    /// All its edges share it.
+    pub room: Arc<Reservation>,
 }
 
 /// For each taken column, something for each segment.
@@ -81,13 +83,17 @@ impl Reader<'_> {
             self.open((&join, &taken), segments, &listed),
             self.require_distinct(&join, &partner),
         )?;
-        let (log, lease) = (follower.log(), self.lease.clone());
+        let (log, lease, room) = (follower.log(), self.lease.clone(), self.room.clone());
         let seeker = Seeker {
             node: self.node.clone(),
             runtime: Handle::current(),
             partner: partner.clone(),
             lane: self.priority.into(),
-            stop: Arc::new(move || lease.check()),
+            stop: Arc::new(move || {
+                // The room is given back only once the task's thread is done with the edge.
+                let _ = &room;
+                lease.check()
+            }),
             spent: self.spent.clone(),
         };
         let edge = StoredEdge::new(join.keys.clone(), taken.clone(), (mark, log.clone()), Box::new(seeker));
@@ -111,10 +117,15 @@ impl Reader<'_> {
         let needs = needs.collect_vec();
         let sought: f64 = needs.iter().filter(|it| it.1 == Need::Seeking).map(|it| it.2).sum();
         self.spent.lock().lacks_side_files |= sought > MUCH * needs.iter().map(|it| it.2).sum::<f64>();
-        *stored.budget.lock() = Some(self.terms.budget);
         if stored.wishes.lock().note((&join, &taken), (&partner, &follower), needs.into_iter(), &self.holders)
         {
-            stored.wished.notify_one();
+            self.node.governor.note_wish();
+        }
+        if self.room.get().is_none()
+            && let Some(room) =
+                self.node.seeking.room.reserve(self.priority, sought as usize, widening.columns.len()).await
+        {
+            _ = self.room.set(room);
         }
         let sources = files.iter().enumerate().map(|(taken, files)| edge.sources(taken, segments, files));
         Ok(places.into_iter().zip(sources).collect())

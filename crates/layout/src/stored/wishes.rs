@@ -18,6 +18,10 @@ use super::join::{Join, Partner};
 const SEEKING: f64 = 30.0;
 /// A wish is dropped, and a column is no longer laid out with the others, once no task has wanted it for so long.
 pub(super) const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// The questions of a dashboard come together, and their columns are best laid out together.
+const GATHER_FOR: Duration = Duration::from_millis(300);
+/// The holder that a segment was left to may fail at it, or be stopped by a cancel.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// What a task found a segment to be in need of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +54,8 @@ struct Wish {
     /// It lacks a file that is of any use, in its own order.
     is_missing: bool,
     last: Instant,
+    /// No pass is made for it before then.
+    ripens: Instant,
 }
 
 /// The two kinds of laying out, neither of which waits for the other.
@@ -145,6 +151,7 @@ impl Wishes {
                 spent: 0.0,
                 is_missing: false,
                 last: now,
+                ripens: now + GATHER_FOR,
             };
             let wish = wanted.segments.entry(id).or_insert_with(new);
             (wish.segment, wish.last) = (segment.clone(), now);
@@ -190,12 +197,30 @@ impl Wishes {
         self.0.values().flat_map(|wanted| wanted.segments.values()).any(|wish| wish.is_due_for(work))
     }
 
+    /// How long it is until a pass is worth making.
+    pub fn until_ripe(&self, work: Work) -> Duration {
+        let due =
+            self.0.values().flat_map(|wanted| wanted.segments.values()).filter(|it| it.is_due_for(work));
+        due.map(|wish| wish.ripens)
+            .min()
+            .map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()))
+    }
+
     /// For an order that was broken off.
-    pub fn put_back(&mut self, work: Work, Order { join, segments, .. }: Order) {
+    pub fn put_back(&mut self, work: Work, order: Order) {
+        self.wish_again(work, order, Duration::ZERO);
+    }
+
+    /// For segments that other holders are laying out.
+    pub fn leave_to_others(&mut self, work: Work, order: Order) {
+        self.wish_again(work, order, LOOK_AGAIN_AFTER);
+    }
+
+    fn wish_again(&mut self, work: Work, Order { join, segments, .. }: Order, after: Duration) {
         let Some(wanted) = self.0.get_mut(&join) else { return };
         for (segment, holders) in segments {
-            let (id, is_missing) = (segment.file_id(), work == Work::Making);
-            let wish = Wish { segment, holders, spent: 0.0, is_missing, last: Instant::now() };
+            let (id, is_missing, last) = (segment.file_id(), work == Work::Making, Instant::now());
+            let wish = Wish { segment, holders, spent: 0.0, is_missing, last, ripens: last + after };
             wanted.segments.entry(id).or_insert(wish);
         }
     }

@@ -226,6 +226,7 @@ impl Run {
         }
         let (engine, request) = (self.engine.clone(), self.request.clone());
         let search_path = self.snapshot.search_path.clone();
+        let _asker = engine.queries.warming.lease.ask_as(&self.publisher.bookmark().query_id);
         // Most queries end by being dropped.
         let was_dropped = AtomicBool::new(true);
         let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
@@ -277,6 +278,7 @@ impl Run {
             ending => ending?,
         };
         self.wishing.let_finish(&self.engine.peers, &self.publisher.bookmark().query_id);
+        engine.queries.warming.lease.let_finish(self.publisher.bookmark().query_id.clone());
         if let Some(warm_up) = self.warm_up.take() {
             engine.queries.warming.begin(warm_up, &engine.queries.dispatcher);
         }

@@ -6,6 +6,7 @@
 //!
 //! So when a query has ended uncancelled, the smallest round of it is sent to every holder, in the background, and the replies
 //! are thrown away. Such a *warm-up* is made once in a while for each set of columns, and a coordinator has one out at a time.
+//! A later cancel that leaves the coordinator with no query stops it, as it does the workers' own background work.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use ballpark_error::Result;
 use ballpark_execute::{Extent, digest};
 use ballpark_layout::stored::WishingWorkers;
 use ballpark_plan::{Filter, WorkerPlan};
+use ballpark_scheduler::interest::Interest;
 use ballpark_scheduler::pool::Priority;
 use futures::future::join_all;
 use itertools::Itertools;
@@ -41,6 +43,8 @@ pub(super) struct Warming {
     warmed: Cache<u128, u64>,
     places: Arc<Semaphore>,
     turn: Mutex<()>,
+    /// Every query that reads asks for it.
+    pub lease: Interest,
 }
 
 pub(super) struct WarmUp {
@@ -55,7 +59,12 @@ pub(super) struct WarmUp {
 impl Default for Warming {
     fn default() -> Self {
         let warmed = Cache::builder().max_capacity(MOST_KINDS).time_to_live(REPEAT_AFTER).build();
-        Self { warmed, places: Semaphore::new(MOST_WAITING).into(), turn: Mutex::default() }
+        Self {
+            warmed,
+            places: Semaphore::new(MOST_WAITING).into(),
+            turn: Mutex::default(),
+            lease: Interest::default(),
+        }
     }
 }
 
@@ -67,10 +76,14 @@ impl Warming {
         let Some(Ok(place)) = place else { return };
         let (warming, dispatcher) = (self.clone(), dispatcher.apart());
         tokio::spawn(timeout(LASTS_AT_MOST, async move {
-            let (_place, _turn) = (place, warming.turn.lock().await);
+            let (_place, Ok(_turn)) = (place, warming.lease.unless_lapsed(warming.turn.lock()).await) else {
+                return;
+            };
             if warming.is_due(kind, rows) && !dispatcher.peers.is_overloaded() {
                 warming.warmed.insert(kind, rows);
-                warm_up.run(&dispatcher).await;
+                if warming.lease.unless_lapsed(warm_up.run(&dispatcher)).await.is_err() {
+                    warming.warmed.invalidate(&kind);
+                }
                 sleep(REST).await;
             }
         }));

@@ -1,13 +1,13 @@
 //! Building each lookup's index once on a worker, however many tasks and queries want it at the same time.
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_execute::{Prepared, Program, Segments};
+use ballpark_scheduler::interest::Interest;
 use ballpark_scheduler::pool::Priority;
-use ballpark_transport::Lease;
 use bytes::Bytes;
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -16,15 +16,18 @@ use uuid::Uuid;
 
 use super::Tasks;
 
-/// A build outlives its task by this much. A cold worker loses every race against a warm one, and would
-/// stay cold for ever if losing threw its work away. With a lease's term, this is still under two seconds.
-const GRACE: Duration = Duration::from_millis(400);
-
 pub struct Indexes {
     /// Of cached lookups, by [`Program::lookup_key`]. Those of gathered ones end with their query.
     kept: Cache<u128, Arc<Prepared>>,
     /// Builds with the same key take turns, and the second finds the first one's index.
-    turns: parking_lot::Mutex<HashMap<u128, Weak<Mutex<()>>>>,
+    turns: parking_lot::Mutex<HashMap<u128, Weak<Turn>>>,
+}
+
+#[derive(Default)]
+pub struct Turn {
+    pub lock: Arc<Mutex<()>>,
+    /// A build outlives its task.
+    interest: Interest,
 }
 
 impl Indexes {
@@ -46,14 +49,15 @@ impl Indexes {
         if let Some(known) = self.kept.get(&key) {
             return Ok(known);
         }
-        let _turn = self.turn_of(key).lock_owned().await;
+        let turn = self.turn_of(key);
+        let _held = turn.lock.lock().await;
         match self.kept.get(&key) {
             Some(known) => Ok(known),
             None => make.await.inspect(|made| self.kept.insert(key, made.clone())),
         }
     }
 
-    pub fn turn_of(&self, key: u128) -> Arc<Mutex<()>> {
+    pub fn turn_of(&self, key: u128) -> Arc<Turn> {
         let mut turns = self.turns.lock();
         turns.retain(|_, turn| turn.strong_count() > 0);
         let turn = turns.get(&key).and_then(Weak::upgrade).unwrap_or_default();
@@ -80,7 +84,6 @@ impl Tasks {
         lookup: usize,
         segments: &Arc<Segments>,
         pieces: Option<Arc<Vec<Bytes>>>,
-        lease: &Lease,
     ) -> Result<()> {
         let key = if pieces.is_some() { run.as_u128() } else { program.lookup_key(lookup, segments)? };
         let is_ready = || {
@@ -92,15 +95,16 @@ impl Tasks {
         if is_ready() {
             return Ok(());
         }
-        let turn = self.indexes.turn_of(key).lock_owned().await;
+        let turn = self.indexes.turn_of(key);
+        let _asker = turn.interest.ask();
+        let held = (turn.lock.clone().lock_owned().await, turn.clone());
         if is_ready() {
             return Ok(());
         }
 
         let (program, segments, kept) = (program.clone(), segments.clone(), self.indexes.kept.clone());
-        let (stop, overseer) = (with_grace(lease.clone()), with_grace(lease.clone()));
         let build = move || {
-            let _turn = turn;
+            let (_held, stop) = (held, ballpark_memory::carry_on);
             let index = match pieces {
                 Some(pieces) => program.prepare_gathered(lookup, &pieces, &stop)?,
                 None => {
@@ -112,14 +116,7 @@ impl Tasks {
             program.set_lookup(lookup, index);
             Ok(())
         };
-        self.builders(lookup).run(Priority::FIRST, || ballpark_memory::overseen(overseer, build)).await
-    }
-}
-
-fn with_grace(lease: Lease) -> impl Fn() -> Result<()> + use<> {
-    let lapsed = OnceLock::new();
-    move || match lease.check() {
-        Err(_) if lapsed.get_or_init(Instant::now).elapsed() < GRACE => Ok(()),
-        checked => checked,
+        let builders = self.builders(lookup);
+        turn.interest.adopt(async move { builders.run(Priority::FIRST, build).await }).await
     }
 }

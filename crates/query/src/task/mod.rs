@@ -157,7 +157,7 @@ struct Done {
     /// for itself.
     ailing: Vec<Address>,
     well: Vec<Address>,
-    /// Those that have side files to make.
+    /// Those that have background work left.
     wishing: Vec<Address>,
     effort: Effort,
     costs: Costs,

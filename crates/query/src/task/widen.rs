@@ -6,11 +6,11 @@ use std::time::Duration;
 use ballpark_error::{Code, Error, Result};
 use ballpark_exact::JoinedColumns;
 use ballpark_execute::{Program, Segments};
-use ballpark_layout::seek::Spent;
+use ballpark_layout::seek::{Reservation, Spent};
 use ballpark_layout::stored::{Dealer, LazyHoldings, Reader, best_key, columns_dealt, order_by_value};
 use ballpark_partners::Pinned;
 use ballpark_plan::{Way, Widening};
-use ballpark_scheduler::pool::{Priority, thread_time};
+use ballpark_scheduler::pool::thread_time;
 use ballpark_storage::{ColumnSource, Segment};
 use ballpark_transport::Lease;
 use futures::future::try_join_all;
@@ -20,10 +20,8 @@ use parking_lot::Mutex;
 use super::{Job, Task};
 use crate::TaskRunner;
 
-/// For how long after a task its worker may begin to make the codes that it has wished for, if an analyst is waiting
-/// and the layout is automatic. Any other task's wishes lapse so soon that a cancel leaves the worker idle.
-const URGENT_WISHES_LAST: Duration = Duration::from_secs(60);
-const OTHER_WISHES_LAST: Duration = Duration::from_secs(1);
+/// A wish for codes keeps its partner's columns in memory, so it is dropped if it has not been granted by then.
+const WISHES_LAST: Duration = Duration::from_secs(60);
 
 pub(super) struct Widener<'a> {
     pub node: &'a Arc<TaskRunner>,
@@ -32,6 +30,7 @@ pub(super) struct Widener<'a> {
     pub lease: &'a Lease,
     /// By the holders of partners, for as long as the task reads.
     pub spent: &'a Arc<Mutex<Spent>>,
+    pub room: Arc<Reservation>,
 }
 
 impl Widener<'_> {
@@ -58,6 +57,7 @@ impl Widener<'_> {
                     widened = self.widened(widening, &segments).await;
                 }
                 segments[widening.input] = widened?;
+                self.note_wishes();
             }
         }
         Ok(segments)
@@ -70,7 +70,7 @@ impl Widener<'_> {
             let (began, worker_plan) = (thread_time()?, &stage.worker_plan);
             let dealer = Dealer {
                 node: &node,
-                budget: stage.side_files.budget,
+                terms: &stage.side_files,
                 table: worker_plan.inputs[input].edition.table,
                 share,
                 stop: &|| lease.check(),
@@ -91,7 +91,6 @@ impl Widener<'_> {
         else {
             return Ok(segments);
         };
-        node.dealing.orders.note_task();
         let searched = program.searched_columns(*sampling, path, &segments[input]);
         let Some(key) = best_key(&searched, &segments[input]) else {
             return Ok(segments);
@@ -109,19 +108,17 @@ impl Widener<'_> {
         let order = move || order_by_value(&worker, (of.run, &of.worker_plan), (key, &sources), dealt);
         segments[input] = node.tasks.pool.run_for(stage.share, stage.priority, order).await?;
         let ordered = segments[input].iter().filter_map(|it| Some(it.by_value()?.rows.clone())).collect_vec();
-        gathered.inspect(|it| node.tasks.partners.find_codes(it, &ordered, OTHER_WISHES_LAST));
+        gathered.inspect(|it| node.tasks.partners.find_codes(it, &ordered, WISHES_LAST));
+        self.note_wishes();
         Ok(segments)
     }
 
     async fn widened(&self, widening: &Widening, segments: &Segments) -> Result<Vec<Arc<Segment>>> {
         let (inputs, own) = (&self.task.stage.worker_plan.inputs, &segments[widening.input]);
         let partners = &self.node.tasks.partners;
-        let stage = &self.task.stage;
-        let is_urgent = stage.side_files.is_layout_auto && stage.priority != Priority::Background;
-        let wishes_last = if is_urgent { URGENT_WISHES_LAST } else { OTHER_WISHES_LAST };
         if !widening.has_stored_edge() {
             return partners
-                .widen(inputs, widening, segments, self.pinned, wishes_last)
+                .widen(inputs, widening, segments, self.pinned, WISHES_LAST)
                 .await
                 .map_err(for_want_of_room);
         }
@@ -141,8 +138,14 @@ impl Widener<'_> {
         let of_segment = |at: usize| columns.iter().map(move |(_, sources)| sources[at].clone());
         let widened =
             own.iter().enumerate().map(|(at, it)| Arc::new(it.widened(of_segment(at)))).collect_vec();
-        partners.find_codes(&gathered, &widened, wishes_last);
+        partners.find_codes(&gathered, &widened, WISHES_LAST);
         Ok(widened)
+    }
+
+    fn note_wishes(&self) {
+        if self.node.tasks.partners.has_wishes() {
+            self.node.governor.note_wish();
+        }
     }
 
     /// Of the rows that the input has in the task's partitions.
@@ -173,6 +176,7 @@ impl Widener<'_> {
             priority: stage.priority,
             lease: self.lease.clone(),
             spent: self.spent.clone(),
+            room: self.room.clone(),
         }
     }
 }

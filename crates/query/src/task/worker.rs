@@ -9,8 +9,9 @@ use ballpark_error::{Code, Error, Result};
 use ballpark_execute::{Program, Remembered, Segments, disagreement};
 use ballpark_layout::seek::Spent;
 use ballpark_partners::{Partners, Pinned};
-use ballpark_plan::{Source, Widening};
+use ballpark_plan::Source;
 use ballpark_scheduler::cost::Cost;
+use ballpark_scheduler::governor::{Governor, Rank, When};
 use ballpark_scheduler::pool::{Pool, Priority, thread_time};
 use ballpark_scheduler::scatter::Scheduler;
 use ballpark_shuffle::worker::{BlockStore, Page, Pull, ShuffleMemory, TaskContext};
@@ -119,16 +120,16 @@ impl Tasks {
     }
 
     /// Makes the partners' codes that tasks have wished for, a segment at a time. Runs for as long as the worker does.
-    pub async fn keep_codes_by_row(&self) {
-        let pool = self.pool.twin();
-        loop {
-            self.partners.wished().await;
-            while let Some(grant) = self.partners.next_wish() {
-                if let Err(error) = pool.run(Priority::Background, grant).await {
-                    tracing::debug!(%error, "could not keep a partner's codes by row");
-                }
+    pub async fn keep_codes_by_row(&self, governor: &Governor) {
+        let grant_next = async || {
+            if let Some(grant) = self.partners.next_wish()
+                && let Err(error) = governor.compute(Rank::Saving, grant).await
+            {
+                tracing::debug!(%error, "could not keep a partner's codes by row");
             }
-        }
+            Duration::ZERO
+        };
+        governor.attend(When::Behind, || self.partners.has_wishes(), grant_next).await;
     }
 
     /// Those that a query is using are made again. Returns whether no query has a task or a shuffle left here.
@@ -220,17 +221,13 @@ async fn answer(node: Arc<TaskRunner>, mut task: Task, lease: Lease) -> Result<R
         let query = (run.program(&task.stage, &node.tasks), run.supplies.clone());
         return partitioned::index(&node, query, (&task.stage, &task.layout), range).await.map(Reply::Done);
     }
-    let reads_side_files =
-        worker_plan.is_dealt || worker_plan.widenings.iter().any(Widening::has_stored_edge);
+    let may_wish = worker_plan.is_dealt || !worker_plan.widenings.is_empty();
+    let _wisher = may_wish.then(|| node.governor.admit(&task.stage.query_id, task.stage.priority));
     let client = Arc::new(Client::new(&node, &run.supplies, &task, lease.clone()));
     let (spent, arrived) = (Arc::default(), std::time::Instant::now());
-    let computing = compute(&node, &run, &task, (&client, &spent), lease).boxed();
-    let mut done = match reads_side_files {
-        true => node.stored.consent.during(&task.stage.query_id, computing).await,
-        false => computing.await,
-    };
+    let mut done = compute(&node, &run, &task, (&client, &spent), lease).boxed().await;
     if let Ok(Done { effort, costs, wishing, .. }) = &mut done {
-        if reads_side_files && node.stored.has_more_to_lay_out() {
+        if may_wish && task.stage.side_files.is_layout_auto && !node.governor.is_idle() {
             wishing.push(node.address.as_str().into());
         }
         let Spent { cpu, bytes_moved, lacks_side_files } = *spent.lock();
@@ -265,7 +262,7 @@ async fn compute(
 ) -> Result<Done> {
     let Task { stage, layout, .. } = task;
     let program = Arc::new(run.program(stage, &node.tasks).asking(client.clone()));
-    let widener = Widener { node, task, pinned: &run.joined, lease: &lease, spent };
+    let widener = Widener { node, task, pinned: &run.joined, lease: &lease, spent, room: Arc::default() };
     let course = Arc::new(Course::new(stage.priority != Priority::Background));
     course.begin("opening");
     let segments = open(node, task).await?;
@@ -278,9 +275,7 @@ async fn compute(
         if stage.worker_plan.lookups[lookup].source == Source::Partitioned {
             client.prepare(&program, lookup).await?;
         } else {
-            node.tasks
-                .prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease)
-                .await?;
+            node.tasks.prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup)).await?;
         }
     }
 

@@ -144,13 +144,14 @@ impl SegmentStore {
         if let Some(segment) = self.opened(id) {
             return Ok(segment);
         }
+        let _asker = self.fetching.ask();
         let turn = self.copies.turn(id).await;
         if let Some(segment) = self.on_disk(move |node| Ok(node.open_copy(id))).await? {
             return Ok(segment);
         }
         let place = self.copies.readers.clone().acquire_owned().await;
-        // A fetch that has begun outlives the task that wanted it. Otherwise, when fetches are slow, hedging
-        // would cancel each one half way, and the next task would begin it again.
+        // A fetch that has begun outlives the task that wanted it, though not a cancel. Otherwise, when fetches are slow,
+        // hedging would cancel each one half way, and the next task would begin it again.
         let (node, located, (done, outcome)) = (self.clone(), located.clone(), oneshot::channel());
         self.copies.adopt(async move {
             let fetched = async {
@@ -161,7 +162,7 @@ impl SegmentStore {
                 };
                 node.in_turn(turn, move |node| node.cache.add(id, &bytes)).await
             };
-            _ = done.send(fetched.await);
+            _ = done.send(node.fetching.unless_lapsed(fetched).await.flatten());
         });
         outcome.await.map_err(Error::bug)?
     }

@@ -89,7 +89,8 @@ impl Client {
                 indexes.get_or(identity, self.index_all(program, lookup, identity)).await?,
             );
         } else {
-            let _turn = indexes.turn_of(identity).lock_owned().await;
+            let turn = indexes.turn_of(identity);
+            let _held = turn.lock.lock().await;
             if !program.has_lookup(lookup) {
                 program.set_lookup(lookup, self.index_all(program, lookup, identity).await?);
             }

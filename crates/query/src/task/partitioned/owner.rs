@@ -79,6 +79,7 @@ impl Ranges {
         let (kib, room) = (|bytes: usize| 1 + (bytes >> 10) as u32, (limit >> 10) as u64);
         let indexes = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(room);
         let splits = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(room / 2);
+        let relayed = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(room / 2);
         Self {
             indexes: indexes
                 .weigher(move |_, it: &Kept| kib(it.index.bytes()))
@@ -86,7 +87,7 @@ impl Ranges {
                 .build(),
             splits: splits.weigher(move |_, it: &(Split, usize)| kib(it.1)).time_to_idle(KEEP).build(),
             building: SingleFlight::default(),
-            relayed: Cache::builder().time_to_live(KEEP).build(),
+            relayed: relayed.weigher(move |_, it: &Bytes| kib(it.len())).time_to_live(KEEP).build(),
             relaying: SingleFlight::default(),
             pool,
             limit,
