@@ -2,12 +2,13 @@
 
 Whatever grows as the square of the workers shows at this size. The tables are sharded by different keys, and the partner
 counts as too large for one worker, so it lies in side files. In the second scenario every worker is killed under that
-load, and comes back without them.
+load, and comes back without them. In the third they all have one core between them for a minute, just as they begin to deal.
 """
 
 import itertools
 import json
 import math
+import os
 import random
 import shutil
 import threading
@@ -15,7 +16,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -35,6 +36,7 @@ FLAGS = "--workers 128 --partitions 128 --coordinators 3 --catalog etcd --coordi
 ORDERS, OFFERS, SMALL_LOAD = 8_000_000, 1_000_000, 2000
 RATE = ANALYSTS / THINK
 LAY_OUT_SECONDS = 300
+STARVED_SECONDS = 60
 
 OFFER = "SELECT id, (200 + hash(id, $seed) % 600)::BIGINT AS cost, (id % 9)::INTEGER AS seller"
 # One order in twenty is for one of three offers.
@@ -86,13 +88,23 @@ class Market:
         self._record("fed", seconds=round(time.monotonic() - began, 2))
         over.wait(max(0, began + FEED_SECONDS - time.monotonic()))
 
-    def is_laid_out(self, dice: random.Random) -> bool:
+    def is_laid_out(self, dice: random.Random, **options: object) -> bool:
         """Workers lay out only what queries read."""
         for question in QUESTIONS.values():
-            self._ask(dice, question.sql(), until=0.01)
+            self._ask(dice, question.sql(), until=0.01, **options)
         states = {name: state for name, state, *_ in self._ask(dice, "SHOW PROJECTIONS")["rows"]}
         self._record("side_files_seen", state=(state := states.get("orders with offers", "none")))
         return state == "laid out: 100%"
+
+    def deal(self, dice: random.Random) -> None:
+        self._ask(dice, "CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM orders")
+
+    def busy_workers(self, dice: random.Random) -> float:
+        """How many say that they have background work left. One that does not say counts as busy."""
+        status, reply = self._client.call(self._client.shuffled(dice)[0], "GET", "/v1/status", None, PATIENCE)
+        if status != 200:
+            return math.inf
+        return sum(not it["usage"] or it["usage"]["has_background_work"] for it in json.loads(reply)["workers"])
 
     def write_references(self) -> None:
         """A snapshot has none if compaction came so close to a correction that their order is not known."""
@@ -124,17 +136,23 @@ class Market:
             self._landed = event["reply"]["snapshot"]
 
 
-def run(scene: Scene, restarts: bool) -> None:
+def run(scene: Scene, restarts: bool = False, starves: bool = False) -> None:
     cluster = scene.start(FLAGS)
     client, faults = Client(cluster, scene.record, QUESTIONS), Faults(cluster, scene.record, scene.dice)
     faults.others["forget"] = partial(_without_side_files, scene, cluster)
+    faults.others["starve"] = partial(_on_one_core, cluster)
     market = Market(scene, client)
     market.load("offers", OFFER, OFFERS, client.coordinators)
     market.load("orders", ORDER, ORDERS, client.coordinators)
     for shape, question in QUESTIONS.items():
         client.explain(shape, question.sql(), question.plan)
-    if not wait_for(partial(market.is_laid_out, scene.dice), LAY_OUT_SECONDS, every=2):
+    undealt = {"without": ["projections"]} if starves else {}
+    if not wait_for(partial(market.is_laid_out, scene.dice, **undealt), LAY_OUT_SECONDS, every=2):
         raise TimeoutError("the join was never laid out")
+    if starves:
+        if not wait_for(lambda: market.busy_workers(scene.dice) == 0, LAY_OUT_SECONDS, every=1):
+            raise TimeoutError("the workers never ended their background work")
+        market.deal(scene.dice)
 
     with ThreadPoolExecutor(5000) as pool:
         flood = Flood(scene, client, pool, lambda dice: dice.choice(list(QUESTIONS)))
@@ -144,6 +162,9 @@ def run(scene: Scene, restarts: bool) -> None:
                 time.sleep(10)
                 with faults.strike("forget", cluster.names("worker")):
                     pass
+            if starves:
+                with faults.strike("starve", cluster.names("worker")):
+                    time.sleep(STARVED_SECONDS)
             # Twice as long as it may take, so that as long a calm is seen.
             time.sleep(2 * CALM_AGAIN_SECONDS)
             scene.record("connections_counted", connections=_connections(), workers=len(cluster.names("worker")))
@@ -160,6 +181,21 @@ def _without_side_files(scene: Scene, cluster: Cluster, workers: list[str]) -> I
         shutil.rmtree(folder, ignore_errors=True)
     yield
     cluster.manage("up")
+
+
+@contextmanager
+def _on_one_core(cluster: Cluster, workers: list[str]) -> Iterator[None]:
+    def confine(cores: set[int]) -> None:
+        # A thread that starts during the first pass may have inherited the old cores.
+        for pid in 2 * cluster.pids(workers):
+            for thread in Path(f"/proc/{pid}/task").glob("*"):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
+
+    cores = os.sched_getaffinity(0)
+    confine({max(cores)})
+    yield
+    confine(cores)
 
 
 def _connections() -> int:

@@ -111,6 +111,7 @@ SCENARIOS = {
     "overload_fixed": partial(overload.run, layout="fixed"),
     "many_workers": partial(many_workers.run, restarts=False),
     "many_workers_restart": partial(many_workers.run, restarts=True),
+    "many_workers_starved": partial(many_workers.run, starves=True),
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]

@@ -14,7 +14,7 @@ CONNECTIONS_FOR_EACH = 48
 
 
 def many_workers_stay_calm(history: History) -> Complaints:
-    """Under a feed the p99 is under 2 s, and it is so again 30 s after a restart without side files."""
+    """Under a feed the p99 is under 2 s, and it is so again 30 s after a restart without side files, or a minute on one core."""
     for counted in history.all("connections_counted"):
         if not (p99 := percentile(_waits(history, calm=True), 0.99)) < CALM_SECONDS:
             yield counted, f"the p99 was {p99:.2f} s where it should have been calm"
@@ -34,13 +34,13 @@ def figures(history: History) -> list[str]:
     fed = [event["seconds"] for event in history.all("fed")]
     connections, longest = counted[0]["connections"], max(fed, default=math.inf)
     lines = [f"many workers: {connections} connections; fed {len(fed)} times, in {longest} s at most"]
-    for name, calm in {"calm": True, "around the restart": False}.items():
+    for name, calm in {"calm": True, "around the fault": False}.items():
         if waits := _waits(history, calm):
             p50, p99 = (percentile(waits, share) for share in (0.5, 0.99))
             lines += [f"  {name}: {len(waits)} queries, p50 {p50:.2f} s, p99 {p99:.2f} s"]
     for restart in history.faults:
         slow = max((query["at"] for query in history.queries if _wait(query) >= CALM_SECONDS), default=restart["at"])
-        lines += [f"  the last slow query was asked {slow - restart.at('fault_ends'):.0f} s after the restart"]
+        lines += [f"  the last slow query was asked {slow - restart.at('fault_ends'):.0f} s after the fault"]
     return lines
 
 
