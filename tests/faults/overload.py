@@ -32,7 +32,7 @@ PATIENCE = 150
 
 def run(scene: Scene, layout: str) -> None:
     """Under `auto`, projections raise the capacity after it has been measured, and so only `fixed` is sure to be overloaded."""
-    with _few_cores():
+    with few_cores():
         cluster = scene.start(f"--workers 4 --coordinators 3 --catalog etcd --layout {layout}")
     data = Meters(scene.seed, ROWS)
     client, faults = Client(cluster, scene.record, data.questions), Faults(cluster, scene.record, scene.dice)
@@ -50,7 +50,7 @@ def run(scene: Scene, layout: str) -> None:
         flood.offer("normal", NORMAL * capacity, 30)
         overload = pool.submit(flood.offer, "overload", EXCESS * capacity, 60)
         time.sleep(30)
-        with _few_cores(), faults.strike("kill", [scene.dice.choice(client.coordinators)]):
+        with few_cores(), faults.strike("kill", [scene.dice.choice(client.coordinators)]):
             time.sleep(15)
         overload.result()
         flood.offer("recovery", NORMAL * capacity, RECOVERY_SECONDS)
@@ -126,7 +126,7 @@ class Flood:
 
 
 @contextmanager
-def _few_cores():
+def few_cores():
     """For the processes that this thread starts meanwhile."""
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(cores)[-CORES:])

@@ -30,6 +30,7 @@ import drivers
 import growth
 import large_table
 import ledgers
+import long_feed
 import long_loads
 import many_workers
 import merges
@@ -58,6 +59,8 @@ from scene import Scene
 
 ROOT = Path(__file__).parents[2]
 SCENARIOS = {
+    # It lasts an hour, so it comes first, and the others are played beside it.
+    "long_feed": long_feed.run,
     "rush": rush.one_machine_after_another,
     "embedded": rush.embedded,
     "old_catalog": old_catalog.embedded,
@@ -119,6 +122,7 @@ SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "writer
 ALONE = [name for name in SCENARIOS if any(word in name for word in ("cancels", "overload", "many_workers"))]
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
+LONGER = {"long_feed": long_feed.SECONDS}
 
 
 def play(name: str, options: argparse.Namespace) -> None:
@@ -166,7 +170,7 @@ def isolate(name: str, options: argparse.Namespace) -> None:
         "-c",
         'PATH=$PATH:/usr/sbin; timeout "$@"; exit $?',
         "-",
-        str(LIMIT_SECONDS + HOLDS * options.hold),
+        str(LIMIT_SECONDS + HOLDS * options.hold + LONGER.get(name, 0)),
     ]
     flags = [f"--seed={options.seed}", f"--binary={options.binary}", f"--out={options.out}", f"--hold={options.hold}"]
     subprocess.run(

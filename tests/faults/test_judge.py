@@ -548,6 +548,38 @@ def every_two_workers_are_connected(history):
     fed_and_restarted(history, connections=128 * 127)
 
 
+def fed_for_an_hour(history: History, write: float = 4, error: str | None = None, late: float = 0.5, held: int = 900):
+    """Makes the record one of a feed whose queries take 0.3 s, and whose last minute is as given."""
+    events = [{"at": 0, "event": "feed_begins"}]
+    for second in range(0, 3600, 60):
+        asked = {"at": second, "event": "asked", "query": second, "by": "any", "shape": "any"}
+        answered = second + (late if second == 3540 else 0.3)
+        events += [asked, asked | {"event": "update", "update": {"state": "exact", "rows": []}, "at": answered}]
+    events += [{"at": 3590, "event": "written", "kind": "load", "seconds": write, "error": error}]
+    events += [{"at": 3590, "event": "weighed", "mebibytes": {"worker-0": held}, "cpu_seconds": {}}]
+    history.events[1:] = [history.events[0] | event for event in events]
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def a_write_waits(history):
+    fed_for_an_hour(history, write=6)
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def a_write_fails(history):
+    fed_for_an_hour(history, error="out_of_memory")
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def queries_slow_down_under_a_feed(history):
+    fed_for_an_hour(history, late=0.7)
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def a_node_outgrows_its_memory(history):
+    fed_for_an_hour(history, held=1001)
+
+
 @caught_by("a_line_each_second")
 def a_stream_falls_silent(history):
     until_exact(history)[4]["event"] = "silence"
