@@ -87,7 +87,6 @@ def test_PG13_a_sender_that_goes_silent_in_a_batch_holds_up_no_other_load(up):
         assert_same(cluster.sql(f"SELECT COUNT(*), SUM(a) FROM {table}"), [(count, count * (count - 1) // 2)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch may take 256 MiB of any coordinator")
 def test_W36_one_batch_keeps_within_a_coordinators_memory(up):
     cluster, rows = up("--workers 1 --coordinator-flag=--memory=200"), pa.record_batch({"a": pa.arange(0, 26_500_000)})
     with contextlib.suppress(Refused, OSError):

@@ -35,6 +35,8 @@ const MOST_RACES_LOST: u32 = 8;
 const LONGEST_TURN: Duration = Duration::from_secs(2);
 /// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
 const MOST_HELD_BACK: u64 = 10_000;
+/// The history may take one part in this many of a coordinator's memory. A feed that needs more has a shorter one.
+const SHARE_OF_MEMORY: u64 = 4;
 
 #[derive(Clone)]
 pub enum Backend {
@@ -317,12 +319,7 @@ impl Catalog {
 
     /// The snapshots after which more workers joined, from version `since` on, as far as history has them.
     pub fn before_workers_joined(&self, since: u64) -> Vec<Arc<Snapshot>> {
-        let history = self.follower.known();
-        let before_more = |version| {
-            let (before, after) = (history.at(version)?, history.at(version + 1)?);
-            (after.workers.len() > before.workers.len()).then_some(before)
-        };
-        (since.max(history.oldest())..history.latest().version).filter_map(before_more).collect()
+        self.follower.known().before_workers_joined(since)
     }
 
     /// Of a version that is known.
@@ -516,14 +513,25 @@ impl Catalog {
         self.forget_unread(age, None).await
     }
 
-    /// The same, but for those from the oldest that is still being read.
+    /// Whether the history has outgrown its share of memory.
+    pub fn is_too_long(&self) -> bool {
+        let history = self.follower.known();
+        history.oldest_within(room_for_history()) > history.oldest()
+    }
+
+    /// As [`Self::forget_older_than`], but for those from the oldest that is still being read. A history that
+    /// [is too long](Self::is_too_long) loses a third, however young.
     pub async fn forget_unread(&self, age: Duration, oldest_read: Option<u64>) -> Result<()> {
         // A checkpoint beyond the end of a log that has been rolled back would hide that.
         self.latest().await?;
         let history = self.follower.known();
-        let Some(old) = history.as_old_as(age) else { return Ok(()) };
+        let old = history.as_old_as(age).unwrap_or(0);
         let needed = history.needed_to_undo(old).max(history.as_old_as(3 * age).unwrap_or(0));
-        let version = oldest_read.unwrap_or(old).min(needed).clamp(old.saturating_sub(MOST_HELD_BACK), old);
+        let mut version =
+            oldest_read.unwrap_or(old).min(needed).clamp(old.saturating_sub(MOST_HELD_BACK), old);
+        if self.is_too_long() {
+            version = version.max(history.oldest_within(room_for_history() * 2 / 3));
+        }
         let signer = self.signer.clone();
         let encoded = move || {
             history.checkpoint(version).map(|it| checkpoint_record(&signer, &it.0, &it.1)).transpose()
@@ -560,6 +568,10 @@ impl Catalog {
     pub fn secret(&self) -> [u8; 32] {
         self.signer.sign("secret", &self.follower.known().lasting.secret)
     }
+}
+
+fn room_for_history() -> u64 {
+    ballpark_memory::total() as u64 / SHARE_OF_MEMORY
 }
 
 /// With its version.

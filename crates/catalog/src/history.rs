@@ -1,19 +1,21 @@
 //! The versions that can still be read: one coordinator's copy of the log since its checkpoint.
 //!
-//! Snapshots share what they have in common, so all are kept, and an old one costs no more to get than the latest.
-//! A history never changes either: reading the log makes another.
+//! A history never changes: reading the log makes another, which shares nearly everything with it. Its snapshots are in
+//! [`Versions`].
 //!
 //! No wall clock decides how old a version is, since one may jump, or differ between machines. A version is at least
 //! as old as this coordinator's knowledge of it. Each entry also says how long its writer had known the one before,
 //! which carries ages across a restart. Both can only fall short, and that merely keeps files for longer.
 
+use std::io::BufWriter;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Code, Error, Result};
 use ballpark_storage::SegmentId;
-use imbl::{HashMap, OrdMap, Vector};
+use imbl::{HashMap, OrdMap};
 use itertools::Itertools;
+use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -23,9 +25,10 @@ use crate::mirror::Lineage;
 use crate::past::Descent;
 use crate::precedence::Precedence;
 use crate::statements::Statements;
+use crate::versions::{Version, Versions};
 use crate::{
     Change, Definition, KeptFile, MaskMerge, Projection, ProjectionChange, QUERY_HISTORY, Replacement,
-    Revert, Revision, SchemaChange, Snapshot, Stored, Swap, Table, Write, tombstones_owner,
+    Revert, Revision, SchemaChange, Snapshot, Stamp, Stored, Swap, Table, Write, tombstones_owner,
 };
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
@@ -213,44 +216,55 @@ impl Lasting {
     }
 
     fn retain_former(&mut self, keep: impl Fn(u64, u64) -> bool) {
-        self.former = self.former.clone().into_iter().filter(|(key, _)| keep(key.0, key.1)).collect();
+        retain(&mut self.former, |key, _| keep(key.0, key.1));
     }
 
-    fn retain_receipts(&mut self, keep: impl Fn(u64, &Receipt) -> bool) {
-        self.receipts =
-            self.receipts.clone().into_iter().filter(|(key, receipt)| keep(key.0, receipt)).collect();
+    /// It looks at each table once, and not at each receipt.
+    fn retain_receipts_of_tables(&mut self, stays: impl Fn(u64) -> bool) {
+        let (all, mut next) = (self.receipts.clone(), Some(0));
+        while let Some((&(id, _), _)) = next.and_then(|id| all.range((id, 0)..).next()) {
+            if !stays(id) {
+                all.range((id, 0)..=(id, u128::MAX)).for_each(|(key, _)| _ = self.receipts.remove(key));
+            }
+            next = id.checked_add(1);
+        }
     }
 }
 
-#[derive(Clone)]
-struct Version {
+/// What stays is still shared with the map's other copies.
+pub(crate) fn retain<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, keep: impl Fn(&K, &V) -> bool) {
+    for (key, _) in map.clone().iter().filter(|(key, value)| !keep(key, value)) {
+        map.remove(key);
+    }
+}
+
+/// A version whose entry is being taken in, part by part.
+struct Making {
+    version: Version,
     snapshot: Arc<Snapshot>,
-    /// Of the entry that made it. A checkpoint has none.
-    nonce: Option<u128>,
-    known_since: Instant,
-    /// The version before is older by at least this much.
-    gap: Duration,
-    swap: Option<Arc<Swap>>,
-    revisions: Vec<Arc<Revision>>,
-    /// The segments that one part of its entry brought and another took away, so that no snapshot has them. Each is
-    /// with its table's id.
-    passing: Vec<(u64, Arc<Stored>)>,
+    /// The files that have left the catalog.
+    left: Vec<SegmentId>,
+    /// The segments that it has loaded, each with its table's id. A later part may take them away, so that no snapshot has them.
+    loaded: Vec<(u64, Arc<Stored>)>,
 }
 
-impl Version {
-    fn new(snapshot: Arc<Snapshot>) -> Self {
-        let (nonce, gap, swap, revisions, passing) = Default::default();
-        Self { snapshot, nonce, known_since: Instant::now(), gap, swap, revisions, passing }
-    }
+/// A segment or a mask file that has left the catalog.
+#[derive(Clone)]
+struct Departed {
+    /// The last version that has it.
+    last: u64,
+    stored: Option<Arc<Stored>>,
+    /// `None` for a projection's.
+    table_id: Option<u64>,
 }
 
 #[derive(Clone)]
 pub struct History {
     pub(crate) lasting: Lasting,
-    /// Never empty: the first is the oldest that can be read.
-    versions: Vector<Version>,
-    /// The segments that have left the catalog, each with the last version that has it.
-    departed: HashMap<SegmentId, u64>,
+    versions: Versions,
+    departed: HashMap<SegmentId, Departed>,
+    /// By the hash of a load's id, the last version that has had one with it. Nearly every id that is looked for is new.
+    load_ids: HashMap<u64, u64>,
     pub(crate) precedence: Precedence,
 }
 
@@ -264,8 +278,9 @@ impl History {
     fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
         Self {
             lasting,
-            versions: Vector::unit(Version::new(snapshot)),
+            versions: Versions::starting_at(snapshot),
             departed: HashMap::new(),
+            load_ids: HashMap::new(),
             precedence: Precedence::default(),
         }
     }
@@ -291,42 +306,39 @@ impl History {
         is_wanted: impl Fn(&SegmentId) -> bool,
     ) -> impl Iterator<Item = (&Arc<Stored>, &Table, u64)> {
         let tables: HashMap<_, _> = self.latest().tables.values().map(|table| (table.id, &**table)).collect();
-        self.departed.iter().filter(move |(id, _)| is_wanted(id)).filter_map(move |(&id, &last)| {
-            let mut then = self.version(last)?.snapshot.tables.values();
-            let passing = || {
-                let (table, stored) = self.version(last + 1)?.passing.iter().find(|it| it.1.info.id == id)?;
-                Some((*table, stored))
-            };
-            let (table, stored) =
-                then.find_map(|it| Some((it.id, it.segments.file(id)?))).or_else(passing)?;
-            Some((stored, *tables.get(&table).filter(|it| it.segments.file(id).is_none())?, last))
+        self.departed.iter().filter(move |(id, _)| is_wanted(id)).filter_map(move |(&id, it)| {
+            let table = tables.get(&it.table_id?).filter(|table| table.segments.file(id).is_none())?;
+            Some((it.stored.as_ref()?, *table, it.last))
         })
     }
 
-    fn last(&self) -> &Version {
-        self.versions.back().expect("a history is never empty")
-    }
-
     pub fn latest(&self) -> &Arc<Snapshot> {
-        &self.last().snapshot
+        self.versions.latest()
     }
 
     pub fn oldest(&self) -> u64 {
-        self.versions[0].snapshot.version
-    }
-
-    fn version(&self, version: u64) -> Option<&Version> {
-        self.versions.get(version.checked_sub(self.oldest())? as usize)
+        self.versions.oldest()
     }
 
     /// `None` for a version that is too old, or not yet known.
     pub fn at(&self, version: u64) -> Option<Arc<Snapshot>> {
-        self.version(version).map(|version| version.snapshot.clone())
+        self.versions.snapshot(version)
+    }
+
+    /// The oldest version from which on the history takes no more than about so much memory.
+    pub(crate) fn oldest_within(&self, bytes: u64) -> u64 {
+        self.versions.oldest_within(bytes)
+    }
+
+    /// The snapshots after which more workers joined, from version `since` on.
+    pub(crate) fn before_workers_joined(&self, since: u64) -> Vec<Arc<Snapshot>> {
+        let joinings = self.after(since).filter(|version| version.adds_workers).collect_vec();
+        joinings.into_iter().rev().filter_map(|version| self.at(version.number - 1)).collect()
     }
 
     /// Of the entry that made a version.
     pub(crate) fn nonce(&self, version: u64) -> Option<u128> {
-        self.version(version)?.nonce
+        self.versions.get(version)?.nonce
     }
 
     pub(crate) fn fingerprint(&self, version: u64) -> Fingerprint {
@@ -340,29 +352,31 @@ impl History {
     }
 
     pub(crate) fn swap(&self, version: u64) -> Option<Arc<Swap>> {
-        self.version(version)?.swap.clone()
+        self.versions.get(version)?.swap.clone()
     }
 
     /// A segment with the holders that it last had, if any snapshot that can still be read has it.
     pub fn last_seen(&self, id: SegmentId) -> Option<Arc<Stored>> {
-        let departed = || {
-            let last = *self.departed.get(&id)?;
-            let passing =
-                || self.version(last + 1)?.passing.iter().map(|it| &it.1).find(|stored| stored.info.id == id);
-            self.version(last)?.snapshot.segment(id).or_else(passing)
-        };
-        self.latest().segment(id).or_else(departed).cloned()
+        self.latest().segment(id).or_else(|| self.departed.get(&id)?.stored.as_ref()).cloned()
     }
 
     /// The oldest snapshot, and the loads and corrections of a table since.
     pub fn revisions(&self, table_id: u64) -> (Arc<Snapshot>, Vec<Arc<Revision>>) {
         let revisions = self.versions.iter().skip(1).flat_map(|version| version.revisions.iter().cloned());
-        (self.versions[0].snapshot.clone(), revisions.filter(|it| it.table_id == table_id).collect())
+        let oldest = self.at(self.oldest()).expect("a history is never empty");
+        (oldest, revisions.filter(|it| it.table_id == table_id).collect())
+    }
+
+    /// A table's loads and corrections after a version, the newest first.
+    pub fn revisions_after(&self, table_id: u64, since: u64) -> impl Iterator<Item = &Arc<Revision>> {
+        let revisions =
+            self.after(since.max(self.oldest())).flat_map(|version| version.revisions.iter().rev());
+        revisions.filter(move |it| it.table_id == table_id)
     }
 
     /// The newest first.
     fn after(&self, since: u64) -> impl Iterator<Item = &Version> {
-        self.versions.iter().rev().take_while(move |version| version.snapshot.version > since)
+        self.versions.iter().rev().take_while(move |version| version.number > since)
     }
 
     /// The id of the table that has had this load after version `since`, and had this name at the time.
@@ -372,9 +386,10 @@ impl History {
 
     /// That load itself.
     pub fn load_after(&self, table: &str, load_id: &str, since: u64) -> Option<&Arc<Revision>> {
+        self.load_ids.get(&xxh3_64(load_id.as_bytes())).filter(|last| **last > since)?;
         self.after(since).find_map(|version| {
             let load = version.revisions.iter().find(|it| it.load_id.as_deref() == Some(load_id))?;
-            (version.snapshot.tables.get(table)?.id == load.table_id).then_some(load)
+            (self.at(version.number)?.tables.get(table)?.id == load.table_id).then_some(load)
         })
     }
 
@@ -418,7 +433,7 @@ impl History {
     }
 
     pub(crate) fn next_entry(&self, change: Change) -> Entry {
-        let after = (self.latest().version, self.last().known_since.elapsed());
+        let after = (self.latest().version, self.versions.last().known_since.elapsed());
         Entry { nonce: rand::random(), after, change }
     }
 
@@ -474,33 +489,28 @@ impl History {
         };
         for (version, bytes) in &tail.entries {
             if *version == history.latest().version + 1 {
-                history.push(decode(bytes)?, format_of(bytes));
+                history.push(bytes)?;
             }
         }
         history.forget_before(tail.oldest);
         Ok(history)
     }
 
-    /// An entry means what it did in the `format` that it was written in.
-    fn push(&mut self, entry: Entry, format: u32) {
-        let (stamp, mut change) = match entry.change {
-            Change::Stamped(stamp, change) => (Some(stamp), *change),
-            unstamped => (None, unstamped),
-        };
-        if let Change::Revert(revert) = &mut change {
-            revert.is_of_format_18 = format == 18;
-        }
-        let entry = Entry { change: change.updated(), ..entry };
-        let before = self.latest().clone();
-        let version = before.version + 1;
+    fn push(&mut self, record: &[u8]) -> Result<()> {
+        let (began, before) = (Instant::now(), self.latest().clone());
+        let ((entry, stamp), number) = (read_entry(record)?, before.version + 1);
         if matches!(entry.change, Change::Found { .. } | Change::Coordinator { .. }) {
-            self.lasting.lineage.0.push((version, entry.nonce));
+            self.lasting.lineage.0.push((number, entry.nonce));
         }
         let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
-        let next = Arc::new(Snapshot { version, ..Snapshot::clone(&before) });
-        let mut made = Version { nonce: Some(entry.nonce), gap, ..Version::new(next) };
+        let mut made = Making {
+            version: Version { nonce: Some(entry.nonce), gap, ..Version::new(number) },
+            snapshot: Arc::new(Snapshot { version: number, ..Snapshot::clone(&before) }),
+            left: Vec::new(),
+            loaded: Vec::new(),
+        };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
-        Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp, format);
+        Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp, format_of(record));
         if entry.change.parts().iter().any(may_end_a_table)
             || made.snapshot.tables.len() < before.tables.len()
             || made.snapshot.past.tables() < before.past.tables()
@@ -511,15 +521,35 @@ impl History {
             let rows = parts.iter().rev().find_map(|part| self.load_in(part)).map_or(0, |load| load.2.rows);
             self.lasting.statements.note(record, rows, &before, &made.snapshot);
         }
-        made.passing.retain(|(_, stored)| self.departed.get(&stored.info.id) == Some(&(version - 1)));
-        made.passing.shrink_to_fit();
-        self.versions.push_back(made);
+        self.note_departures(&before, &made);
+        let load_ids = made.version.revisions.iter().filter_map(|it| it.load_id.as_ref());
+        self.load_ids.extend(load_ids.map(|id| (xxh3_64(id.as_bytes()), number)));
+        made.version.adds_workers = made.snapshot.workers.len() > before.workers.len();
+        self.versions.push(made.version, made.snapshot, record, began.elapsed());
+        Ok(())
+    }
+
+    fn note_departures(&mut self, before: &Snapshot, made: &Making) {
+        if made.left.is_empty() {
+            return;
+        }
+        let changed = made.snapshot.changed_tables(before).filter_map(|(old, _)| old).collect_vec();
+        let loaded: std::collections::HashMap<_, _> =
+            made.loaded.iter().map(|it| (it.1.info.id, it)).collect();
+        for &id in &made.left {
+            let of_table = changed.iter().find_map(|table| Some((table.id, table.segments.file(id)?)));
+            let of_table = of_table.or_else(|| loaded.get(&id).map(|(table, stored)| (*table, stored)));
+            let of_projection = || before.projections.values().find_map(|it| it.stored.segments.file(id));
+            let stored = of_table.map(|(_, stored)| stored).or_else(of_projection).cloned();
+            self.departed
+                .insert(id, Departed { last: before.version, stored, table_id: of_table.map(|it| it.0) });
+        }
     }
 
     /// For checking the next part of a [`Change::Together`]. A load or a new column leaves its table's mark as it was, since a
     /// correction's basis and a check of keys name the mark from before all the parts.
     pub(crate) fn suppose(&mut self, part: &Change) {
-        let now = Arc::make_mut(&mut self.versions.back_mut().expect("a history is never empty").snapshot);
+        let now = self.versions.latest_mut();
         let before = now.tables.clone();
         now.amend(part);
         let name = match part {
@@ -533,8 +563,8 @@ impl History {
     }
 
     /// Adds one part of an entry to the version that is to follow the latest.
-    fn take_in(&mut self, change: &Change, made: &mut Version) {
-        let (before, last) = (made.snapshot.clone(), self.latest().version);
+    fn take_in(&mut self, change: &Change, made: &mut Making) {
+        let before = made.snapshot.clone();
         let mut snapshot = Snapshot::clone(&before);
         snapshot.amend(change);
         self.precedence.note(change);
@@ -548,8 +578,8 @@ impl History {
             | Change::Revert(_)
             | Change::Schema(SchemaChange::Drop { .. }) => {
                 let is_dropped = |old: &&Arc<Table>| tables.get(&old.name).is_none_or(|new| new.id != old.id);
-                let segments = before.tables.values().filter(is_dropped).flat_map(|it| it.segments.files());
-                self.departed.extend(segments.map(|stored| (stored.info.id, last)));
+                let dropped = snapshot.changed_tables(&before).filter_map(|(old, _)| old).filter(is_dropped);
+                made.left.extend(dropped.flat_map(|it| it.segments.files()).map(|stored| stored.info.id));
             }
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
                 let (table_id, id) = (correction.table_id, xxh3_128(id.as_bytes()));
@@ -588,23 +618,24 @@ impl History {
             self.lasting.revert(revert, &before, *version);
         }
         let swap = Swap::in_change(change).map(Arc::new);
-        self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, last)));
-        self.departed.extend(left_with_tombstones(&before, &snapshot).map(|id| (id, last)));
-        self.departed.extend(left_by_masks(&before, &snapshot, change).map(|id| (id, last)));
-        self.departed.extend(left_projections(&before, &snapshot, change).map(|id| (id, last)));
+        made.left.extend(swap.iter().flat_map(|swap| &swap.removed));
+        made.left.extend(left_with_tombstones(&before, &snapshot));
+        made.left.extend(left_by_masks(&before, &snapshot, change));
+        made.left.extend(left_projections(&before, &snapshot, change));
         if let Some(revision) = Revision::in_change(change, &before, &snapshot) {
-            let table = tables.values().find(|table| table.id == revision.table_id);
-            made.passing.extend(
+            let mut changed = snapshot.changed_tables(&before).filter_map(|(_, new)| new);
+            let table = changed.find(|table| table.id == revision.table_id);
+            made.loaded.extend(
                 revision.loaded.iter().filter_map(|&id| Some((table?.id, table?.segments.get(id)?.clone()))),
             );
-            made.revisions.push(Arc::new(revision));
+            made.version.revisions.push(Arc::new(revision));
         }
         if let Change::PassOver { keys } = change
-            && let Some(write) = made.revisions.last_mut().and_then(Arc::get_mut)
+            && let Some(write) = made.version.revisions.last_mut().and_then(Arc::get_mut)
         {
             write.passed_over = Some(keys.clone());
         }
-        (made.snapshot, made.swap) = (Arc::new(snapshot), swap.or(made.swap.take()));
+        (made.snapshot, made.version.swap) = (Arc::new(snapshot), swap.or(made.version.swap.take()));
     }
 
     /// Those of the tables that are gone, and cannot be undropped.
@@ -614,7 +645,7 @@ impl History {
             |id| id > now.version || now.past.of(id).is_some() || now.tables.values().any(|it| it.id == id);
         self.lasting.statements.retain_tables(stays);
         self.lasting.retain_former(|id, _| stays(id));
-        self.lasting.retain_receipts(|id, _| stays(id));
+        self.lasting.retain_receipts_of_tables(stays);
         self.lasting.descent.retain(|id, _| stays(id));
     }
 
@@ -656,11 +687,9 @@ impl History {
     }
 
     fn forget_before(&mut self, version: u64) {
-        if version > self.oldest() && version <= self.latest().version {
-            // Slicing would keep the forgotten versions that share a chunk with the rest alive.
-            let kept = self.versions.iter().skip((version - self.oldest()) as usize);
-            self.versions = kept.cloned().collect();
-            self.departed.retain(|_, last| *last >= version);
+        if self.versions.forget_before(version) {
+            self.departed.retain(|_, it| it.last >= version);
+            self.load_ids.retain(|_, last| *last >= version);
         }
     }
 
@@ -672,7 +701,7 @@ impl History {
             least_age = its_age + version.gap;
             its_age >= age
         };
-        Some(self.versions.iter().rev().find(is_old)?.snapshot.version)
+        Some(self.versions.iter().rev().find(is_old)?.number)
     }
 
     /// The version from which history is needed, so that the loads after `version` can be undone. One that came between another
@@ -702,7 +731,7 @@ impl History {
     pub(crate) fn checkpoint(&self, version: u64) -> Option<(Arc<Snapshot>, Lasting)> {
         let snapshot = self.at(version).filter(|_| version > self.oldest())?;
         let mut lasting = self.lasting.clone();
-        lasting.retain_receipts(|_, receipt| receipt.version <= snapshot.version);
+        retain(&mut lasting.receipts, |_, receipt| receipt.version <= snapshot.version);
         lasting.descent.retain(|_, version| version <= snapshot.version);
         // Those that were restored, ahead of their table, are filed under the version after the one that brought them.
         lasting.retain_former(|id, until| until - u64::from(id >= until) <= snapshot.version);
@@ -710,6 +739,28 @@ impl History {
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }
+}
+
+/// An entry means what it did in the format that it was written in.
+fn read_entry(record: &[u8]) -> Result<(Entry, Option<Stamp>)> {
+    let entry: Entry = decode(record)?;
+    let (stamp, mut change) = match entry.change {
+        Change::Stamped(stamp, change) => (Some(stamp), *change),
+        unstamped => (None, unstamped),
+    };
+    if let Change::Revert(revert) = &mut change {
+        revert.is_of_format_18 = format_of(record) == 18;
+    }
+    Ok((Entry { change: change.updated(), ..entry }, stamp))
+}
+
+/// The snapshot that an entry made when a history took it in.
+pub(crate) fn replayed(before: &Snapshot, record: &[u8]) -> Snapshot {
+    let (entry, stamp) = read_entry(record).expect("it has been read before");
+    let mut snapshot = Snapshot { version: before.version + 1, ..before.clone() };
+    entry.change.parts().iter().for_each(|part| snapshot.amend(part));
+    snapshot.keep_past(before, &entry.change, stamp, format_of(record));
+    snapshot
 }
 
 fn may_end_a_table(change: &Change) -> bool {
@@ -727,11 +778,11 @@ fn empties(write: &Write, before: &Snapshot) -> bool {
 
 /// The files of the tombstones that a change has dropped.
 fn left_with_tombstones<'a>(before: &'a Snapshot, after: &'a Snapshot) -> impl Iterator<Item = SegmentId> {
-    let tables = (after.tables.len() < before.tables.len()).then(|| before.tables.values());
+    let tables = (after.tables.len() < before.tables.len()).then(|| after.changed_tables(before));
     let is_dropped = |table: &&Arc<Table>| {
         tombstones_owner(&table.name).is_some() && after.tables.values().all(|it| it.id != table.id)
     };
-    let dropped = tables.into_iter().flatten().filter(is_dropped);
+    let dropped = tables.into_iter().flatten().filter_map(|(old, _)| old).filter(is_dropped);
     dropped.flat_map(|table| table.segments.files()).map(|stored| stored.info.id)
 }
 
@@ -749,11 +800,15 @@ fn left_by_masks<'a>(
         Change::Correct { correction, .. } => (Some(correction.table_id), &[][..], &[][..]),
         _ => (None, &[][..], &[][..]),
     };
-    let table = before.tables.values().filter(move |table| Some(table.id) == table_id);
-    let files = table.flat_map(|table| table.segments.mask_files()).map(|file| file.info.id);
+    let mut changed = after.changed_tables(before).filter_map(|(old, _)| old);
+    let table = changed.find(|table| Some(table.id) == table_id);
+    let files = table.into_iter().flat_map(|table| table.segments.mask_files()).map(|file| file.info.id);
     let masked = masks.iter().flat_map(|mask| &mask.segments).map(|(id, _)| *id);
     let touched = files.chain(masked).chain(dropped.iter().copied());
-    touched.filter(|&id| after.segment(id).is_none() && before.segment(id).is_some())
+    // Nearly all are still in their table, which spares a look at every other.
+    let now = table.and_then(|table| after.tables.get(&table.name));
+    let may_have_left = move |id: &SegmentId| now.is_none_or(|table| table.segments.file(*id).is_none());
+    touched.filter(may_have_left).filter(|&id| after.segment(id).is_none() && before.segment(id).is_some())
 }
 
 /// The segments that a change has taken from projections, other than by compaction.
@@ -802,10 +857,12 @@ pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Resul
 
 /// A record whose value is in a zstd frame, as a checkpoint's is from format 18. Neighbouring segments have like statistics.
 fn compressed(value: &impl Serialize) -> Result<Vec<u8>> {
-    let plain = postcard::to_stdvec(value).map_err(Error::bug)?;
-    let frame = zstd::bulk::compress(&plain, zstd::DEFAULT_COMPRESSION_LEVEL)?;
-    let length = plain.len();
-    drop(plain);
+    // It can be several times as long as the frame, and is never in memory at once.
+    let length: usize = postcard::serialize_with_flavor(value, Size::default()).map_err(Error::bug)?;
+    let mut encoder = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
+    encoder.set_pledged_src_size(Some(length as u64))?;
+    let written = postcard::to_io(value, BufWriter::new(encoder)).map_err(Error::bug)?;
+    let frame = written.into_inner().map_err(|failed| failed.into_error())?.finish()?;
     encode(&(length, serde_bytes::Bytes::new(&frame)))
 }
 

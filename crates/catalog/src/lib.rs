@@ -60,6 +60,7 @@ mod statements;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod versions;
 mod view;
 mod viewer;
 mod write;

@@ -8,6 +8,7 @@ use arrow_schema::{DataType, SchemaRef};
 use ballpark_error::{Code, Error, Result};
 use ballpark_storage::{ColumnStats, DistinctSketch, SegmentId, SegmentInfo, SegmentVersion};
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
@@ -77,6 +78,16 @@ pub struct Table {
     pub retention: Option<Retention>,
 }
 
+/// Any change to a table makes another in its place, so only a table and itself are known to be the same.
+impl PartialEq for Table {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+/// What a name stood for in an earlier snapshot, and what it does in a later one.
+pub(crate) type TableChange<'a> = (Option<&'a Arc<Table>>, Option<&'a Arc<Table>>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stored {
     pub info: SegmentInfo,
@@ -116,6 +127,11 @@ impl Snapshot {
             };
             Error::user(Code::UnknownTable, format!("there is no table {}; {advice}", self.shown_name(name)))
         })
+    }
+
+    /// In the order of their names. It costs what has changed, however many tables there are.
+    pub(crate) fn changed_tables<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = TableChange<'a>> {
+        changes_between(&before.tables, &self.tables)
     }
 
     /// The same tables, with no rows.
@@ -179,6 +195,18 @@ impl Snapshot {
             .iter()
             .filter_map(|copy| self.workers.get(&copy.worker).filter(|worker| worker.disk == copy.disk))
     }
+}
+
+/// As [`Snapshot::changed_tables`].
+pub(crate) fn changes_between<'a>(
+    before: &'a OrdMap<String, Arc<Table>>,
+    after: &'a OrdMap<String, Arc<Table>>,
+) -> impl Iterator<Item = TableChange<'a>> {
+    before.diff(after).map(|item| match item {
+        DiffItem::Add(_, new) => (None, Some(new)),
+        DiffItem::Update { old, new } => (Some(old.1), Some(new.1)),
+        DiffItem::Remove(_, old) => (Some(old), None),
+    })
 }
 
 impl Table {

@@ -10,6 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::history::retain;
 use crate::{Change, History, Snapshot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,17 +148,11 @@ impl Statements {
 
     /// Forgets the changes to the rows of all other tables.
     pub fn retain_tables(&mut self, stays: impl Fn(u64) -> bool) {
-        self.retain(|done| !done.subject.is_rows() || done.table_id.is_some_and(&stays));
+        retain(&mut self.0, |_, done| !done.subject.is_rows() || done.table_id.is_some_and(&stays));
     }
 
     pub fn retain_up_to(&mut self, version: u64) {
-        self.retain(|done| done.version <= version);
-    }
-
-    fn retain(&mut self, keep: impl Fn(&Done) -> bool) {
-        for (key, _) in self.0.clone().iter().filter(|(_, done)| !keep(done)) {
-            self.0.remove(key);
-        }
+        retain(&mut self.0, |_, done| done.version <= version);
     }
 }
 

@@ -4,7 +4,7 @@
 //! owner, or its version column, is renamed or dropped. Nothing else may take such a name, and no table may take the place of
 //! an owner that is missing. So the name tells whose they are, and no table ever finds tombstones that are not its own.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use arrow_schema::{Schema, SchemaRef};
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rules::durable;
+use crate::snapshot::changes_between;
 use crate::{Change, Definition, Placed, Publication, Snapshot, Table, staging_name};
 
 const SUFFIX: &str = " (deleted keys)";
@@ -118,7 +119,7 @@ impl Snapshot {
     /// The ids of the tables whose tombstones have come, gone, or got other rows since.
     pub(crate) fn owners_of_changed_tombstones(&self, before: &Self) -> HashSet<u64> {
         let rows = |of: &Self, name: &str| of.tables.get(name).map(|table| (table.id, table.last_loads[0]));
-        let names = self.tables.keys().chain(before.tables.keys());
+        let names = self.changed_tables(before).filter_map(|(old, new)| Some(&new.or(old)?.name));
         let changed = names.filter_map(|name| {
             let owner = self.tables.get(tombstones_owner(name)?)?;
             (rows(self, name) != rows(before, name)).then_some(owner.id)
@@ -148,7 +149,9 @@ impl Snapshot {
     /// `before` are the tables as they were before the last change.
     pub(crate) fn move_tombstones(&mut self, before: &OrdMap<String, Arc<Table>>) {
         let keyed = |table: &&Arc<Table>| !primary_key(&table.schema).is_empty();
-        for name in before.keys() {
+        let changed = changes_between(before, &self.tables).filter_map(|(old, _)| old);
+        let names = changed.flat_map(|table| [table.name.clone(), tombstones_name(&table.name)]);
+        for name in &BTreeSet::from_iter(names.filter(|name| before.contains_key(name))) {
             let Some(owner) = tombstones_owner(name).and_then(|owner| before.get(owner)).filter(keyed) else {
                 continue;
             };

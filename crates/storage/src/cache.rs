@@ -20,10 +20,10 @@ use std::time::{Duration, SystemTime};
 
 use ballpark_error::Result;
 use bytes::Bytes;
-use moka::policy::EvictionPolicy;
 
 use crate::disk::lack_for_cache;
 use crate::folder::{named, unless_missing};
+use crate::open::{OpenSegments, share_of_memory};
 use crate::{Segment, SegmentId};
 
 /// Whatever else is in the folder is left alone.
@@ -37,16 +37,16 @@ const UNUSED_FOR: Duration = Duration::from_secs(24 * 3600);
 const UNWRITTEN_FOR: Duration = Duration::from_secs(600);
 /// Such segments may take one part in this many of the node's memory.
 const UNWRITTEN_SHARE: u64 = 8;
-/// They need no mapping, so a small one is charged only for its decoded footer.
+/// They need no mapping, so a small one is charged less.
 const LEAST_UNWRITTEN_BYTES: u64 = 32 << 10;
-
-type Segments = moka::sync::Cache<SegmentId, Arc<Segment>>;
+/// The others may take one part in this many while they are open.
+const OPEN_SHARE: usize = 16;
 
 pub struct Cache {
     dir: PathBuf,
     capacity: u64,
-    open: Segments,
-    unwritten: Segments,
+    open: OpenSegments<SegmentId>,
+    unwritten: OpenSegments<SegmentId>,
     /// The bytes that this process has added since it last trimmed the folder.
     added: AtomicU64,
 }
@@ -56,9 +56,14 @@ impl Cache {
     pub fn open(dir: impl AsRef<Path>, capacity: u64) -> Result<Self> {
         let dir = std::path::absolute(dir)?;
         fs::create_dir_all(&dir)?;
-        let open = segments(capacity, LEAST_BYTES, REOPEN_EVERY);
+        let open = OpenSegments::new(Some(REOPEN_EVERY), move |segment| {
+            let of_disk = segment.info().bytes.max(LEAST_BYTES) as f64 / capacity as f64;
+            share_of_memory(segment.memory(), OPEN_SHARE).max(of_disk)
+        });
         let memory = capacity.min(ballpark_memory::total() as u64 / UNWRITTEN_SHARE);
-        let unwritten = segments(memory, LEAST_UNWRITTEN_BYTES, UNWRITTEN_FOR);
+        let unwritten = OpenSegments::new(Some(UNWRITTEN_FOR), move |segment| {
+            (segment.info().bytes + segment.memory() as u64).max(LEAST_UNWRITTEN_BYTES) as f64 / memory as f64
+        });
         Ok(Self { dir, capacity, open, unwritten, added: AtomicU64::new(0) })
     }
 
@@ -95,7 +100,7 @@ impl Cache {
     fn hold(&self, id: SegmentId, segment: Arc<Segment>) -> Arc<Segment> {
         if ballpark_memory::is_plentiful() {
             self.unwritten.insert(id, segment.clone());
-            self.unwritten.run_pending_tasks();
+            self.unwritten.tidy();
         }
         segment
     }
@@ -126,11 +131,10 @@ impl Cache {
     }
 
     pub fn remove(&self, id: SegmentId) {
-        self.open.invalidate(&id);
-        self.unwritten.invalidate(&id);
+        self.open.close(&id);
+        self.unwritten.close(&id);
         _ = fs::remove_file(self.path(id));
-        // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
-        self.open.run_pending_tasks();
+        self.open.tidy();
     }
 
     /// The segments on the disk, whichever worker put them there.
@@ -142,13 +146,13 @@ impl Cache {
     /// Removes what has long been unused, and then the least recently used of what does not fit.
     pub fn trim(&self) {
         self.added.store(0, Ordering::Relaxed);
-        self.unwritten.run_pending_tasks();
+        self.unwritten.tidy();
         _ = self.trim_to(self.capacity);
     }
 
     /// Gives the disk its whole space back.
     pub fn clear(&self) {
-        self.open.invalidate_all();
+        self.open.close_all();
         _ = self.trim_to(0);
     }
 
@@ -170,7 +174,7 @@ impl Cache {
     }
 
     fn trim_to(&self, capacity: u64) -> Result<()> {
-        self.open.run_pending_tasks();
+        self.open.tidy();
         let mut total = 0;
         for (unused, bytes, path) in self.files()? {
             total += bytes.max(LEAST_BYTES);
@@ -184,13 +188,4 @@ impl Cache {
     fn path(&self, id: SegmentId) -> PathBuf {
         self.dir.join(format!("{id}{SUFFIX}"))
     }
-}
-
-fn segments(capacity: u64, least_bytes: u64, lifetime: Duration) -> Segments {
-    moka::sync::Cache::builder()
-        .eviction_policy(EvictionPolicy::lru())
-        .max_capacity(capacity >> 10)
-        .weigher(move |_, segment: &Arc<Segment>| (segment.info().bytes.max(least_bytes) >> 10) as u32)
-        .time_to_live(lifetime)
-        .build()
 }

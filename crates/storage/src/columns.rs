@@ -52,7 +52,20 @@ enum PackedBulk {
 
 impl Columns {
     pub fn of(&self, column: usize) -> ColumnStats {
-        self.records().nth(column).and_then(unpack).expect("the segment has that column")
+        self.try_of(column).expect("the segment has that column")
+    }
+
+    pub fn try_of(&self, column: usize) -> Option<ColumnStats> {
+        self.records().nth(column).and_then(unpack)
+    }
+
+    /// Unlike the slice's, it leaves them packed.
+    pub fn len(&self) -> usize {
+        self.unpacked.get().map_or_else(|| self.records().count(), |all| all.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records().next().is_none()
     }
 
     /// It ends early if the bytes are malformed.

@@ -70,7 +70,7 @@ pub struct SegmentInfo {
 impl SegmentInfo {
     /// Whether every row has a stored integer from `low` to `high` in this column.
     pub fn lies_between(&self, column: usize, low: i64, high: i64) -> bool {
-        self.columns.get(column).is_some_and(|stats| stats.lies_between(low, high))
+        self.columns.try_of(column).is_some_and(|stats| stats.lies_between(low, high))
     }
 
     /// Whether it may have rows of this partition.

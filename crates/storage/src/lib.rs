@@ -25,6 +25,7 @@ mod keys;
 mod logical_type;
 mod mask_file;
 mod offsets;
+mod open;
 mod paging;
 mod position;
 mod prefetch;

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::iter::{Sum, repeat_n};
 use std::ops::Add;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int32Type};
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use itertools::Itertools;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::format::MAX_ROWS;
@@ -41,6 +42,10 @@ impl Deleted {
     /// The rows must be distinct.
     pub fn of(rows: &[u32]) -> Self {
         rows.iter().map(|&row| Self::row(row)).sum()
+    }
+
+    pub fn of_set(rows: &RoaringBitmap) -> Self {
+        rows.iter().map(Self::row).sum()
     }
 
     pub(crate) fn row(row: u32) -> Self {
@@ -81,32 +86,73 @@ impl SegmentVersion {
 }
 
 /// Some rows of some segments, by their numbers in the files.
+///
+/// A statement may delete billions. They take two bytes each at most, and about a bit for each row of their segment at most. Copies
+/// share them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DeletedRows(BTreeMap<SegmentId, Vec<u32>>);
+#[serde(into = "SentRows", try_from = "SentRows")]
+pub struct DeletedRows(BTreeMap<SegmentId, Arc<RoaringBitmap>>);
+
+/// Each segment's, in Roaring's own format.
+type SentRows = Vec<(SegmentId, Bytes)>;
+
+impl From<DeletedRows> for SentRows {
+    fn from(rows: DeletedRows) -> Self {
+        let written = |rows: &RoaringBitmap| {
+            let mut bytes = Vec::with_capacity(rows.serialized_size());
+            rows.serialize_into(&mut bytes).expect("a vector takes any bytes");
+            bytes.into()
+        };
+        rows.iter().map(|(segment, rows)| (segment, written(rows))).collect()
+    }
+}
+
+impl TryFrom<SentRows> for DeletedRows {
+    type Error = std::io::Error;
+
+    fn try_from(sent: SentRows) -> std::io::Result<Self> {
+        let read =
+            |(segment, bytes): (_, Bytes)| Ok((segment, RoaringBitmap::deserialize_from(&bytes[..])?.into()));
+        sent.into_iter().map(read).collect::<std::io::Result<_>>().map(Self)
+    }
+}
 
 impl DeletedRows {
     /// Adds rows of one segment. Those that are there already count once.
     pub fn add(&mut self, segment: SegmentId, rows: impl IntoIterator<Item = u32>) {
         let mut rows = rows.into_iter().peekable();
         if rows.peek().is_some() {
-            let own = self.0.entry(segment).or_default();
-            own.extend(rows);
-            own.sort_unstable();
-            own.dedup();
+            Arc::make_mut(self.0.entry(segment).or_default()).extend(rows);
         }
     }
 
-    /// The rows of one segment, in ascending order.
-    pub fn of(&self, segment: SegmentId) -> &[u32] {
-        self.0.get(&segment).map_or(&[], Vec::as_slice)
+    /// The rows of one segment.
+    pub fn of(&self, segment: SegmentId) -> &RoaringBitmap {
+        static NONE: LazyLock<RoaringBitmap> = LazyLock::new(RoaringBitmap::new);
+        self.0.get(&segment).map_or(&*NONE, |rows| rows)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (SegmentId, &[u32])> {
-        self.0.iter().map(|(&segment, rows)| (segment, &rows[..]))
+    /// Those of some segments.
+    pub fn only(&self, segments: impl IntoIterator<Item = SegmentId>) -> Self {
+        Self(
+            segments
+                .into_iter()
+                .filter_map(|segment| Some((segment, self.0.get(&segment)?.clone())))
+                .collect(),
+        )
+    }
+
+    /// The segments that have any.
+    pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.0.keys().copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SegmentId, &RoaringBitmap)> {
+        self.0.iter().map(|(&segment, rows)| (segment, &**rows))
     }
 
     pub fn len(&self) -> usize {
-        self.0.values().map(Vec::len).sum()
+        self.0.values().map(|rows| rows.len() as usize).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -114,19 +160,19 @@ impl DeletedRows {
     }
 
     pub fn intersects(&self, other: &Self) -> bool {
-        self.iter().any(|(segment, rows)| rows.iter().any(|row| other.of(segment).binary_search(row).is_ok()))
+        self.iter().any(|(segment, rows)| !rows.is_disjoint(other.of(segment)))
     }
 
     /// Cuts the rows, between segments, into parts that each fit one mask file.
     pub fn by_file(&self) -> Vec<Self> {
         let (mut files, mut room) = (Vec::<Self>::new(), 0);
-        for (segment, rows) in self.iter() {
+        for (&segment, rows) in &self.0 {
             if rows.len() > room {
                 files.push(Self::default());
-                room = MAX_ROWS;
+                room = MOST_MASK_FILE_ROWS;
             }
             room = room.saturating_sub(rows.len());
-            files.last_mut().expect("one has been begun").0.insert(segment, rows.to_vec());
+            files.last_mut().expect("one has been begun").0.insert(segment, rows.clone());
         }
         files
     }
@@ -134,10 +180,11 @@ impl DeletedRows {
     /// Builds the mask file of these rows, which must fit in one.
     pub fn build_file(&self) -> Result<(SegmentInfo, Bytes)> {
         let repeated = |bits: fn(SegmentId) -> i64| -> ArrayRef {
-            let each = self.iter().flat_map(|(segment, rows)| repeat_n(bits(segment), rows.len()));
-            Arc::new(Int64Array::from_iter_values(each))
+            let each = self.iter().flat_map(|(segment, rows)| repeat_n(bits(segment), rows.len() as usize));
+            Arc::new(Int64Array::from(each.collect_vec()))
         };
-        let rows = Int32Array::from_iter_values(self.0.values().flatten().map(|&row| row as i32));
+        let rows =
+            Int32Array::from(self.iter().flat_map(|(_, rows)| rows).map(|row| row as i32).collect_vec());
         let pairs = RecordBatch::try_from_iter([
             ("segment_low", repeated(SegmentId::low_bits)),
             ("segment_high", repeated(high_bits)),

@@ -10,19 +10,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use ballpark_error::Result;
-use moka::policy::EvictionPolicy;
-use moka::sync::Cache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::disk::write_if_room;
 use crate::folder::{named, remove_drafts, unless_missing};
+use crate::open::{OpenSegments, share_of_memory};
 use crate::{Segment, SegmentId};
 
 const SUFFIX: &str = ".side";
 /// Linux allows a process 65,530 mappings, most of which are for segments.
 const MOST_OPEN: u64 = 12_000;
+/// They may take one part in this many of the node's memory.
+const OPEN_SHARE: usize = 16;
 /// A file's time says when it was last opened, so one that stays in use is opened again this often.
 const REOPEN_EVERY: Duration = Duration::from_secs(3600);
 
@@ -53,7 +54,7 @@ pub struct SideFiles {
     dir: PathBuf,
     files: Mutex<HashMap<(SegmentId, u128), SideFile>>,
     /// Each with the id that its footer was found to have.
-    open: Cache<(SegmentId, u128), Arc<Segment>>,
+    open: OpenSegments<(SegmentId, u128)>,
 }
 
 impl SideName {
@@ -78,8 +79,10 @@ impl SideFile {
 impl SideFiles {
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
         let dir = std::path::absolute(dir)?;
-        let open = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(MOST_OPEN);
-        let folder = Self { dir, files: Mutex::default(), open: open.time_to_live(REOPEN_EVERY).build() };
+        let open = OpenSegments::new(Some(REOPEN_EVERY), |file| {
+            share_of_memory(file.footer_memory(), OPEN_SHARE).max(1.0 / MOST_OPEN as f64)
+        });
+        let folder = Self { dir, files: Mutex::default(), open };
         // A worker whose disk is full must still start.
         if fs::create_dir_all(&folder.dir).is_err() {
             return Ok(folder);
@@ -158,7 +161,7 @@ impl SideFiles {
                 continue;
             }
             // A mapping may outlive the file that now has its name.
-            self.open.invalidate(&name.slot());
+            self.open.close(&name.slot());
             if self.map(name).and_then(|file| file.verify()).is_err() {
                 self.remove(name);
             }
@@ -174,15 +177,14 @@ impl SideFiles {
         let replaced = self.files.lock().insert(file.name.slot(), file);
         match replaced.filter(|old| old.name != file.name) {
             Some(old) => self.unlink(old.name),
-            None => self.open.invalidate(&file.name.slot()),
+            None => self.open.close(&file.name.slot()),
         }
     }
 
     fn unlink(&self, name: SideName) {
-        self.open.invalidate(&name.slot());
+        self.open.close(&name.slot());
         _ = fs::remove_file(self.path(name));
-        // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
-        self.open.run_pending_tasks();
+        self.open.tidy();
     }
 
     fn map(&self, name: SideName) -> Result<Segment> {

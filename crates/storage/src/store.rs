@@ -28,6 +28,7 @@ use crate::disk::{room, write_if_room};
 use crate::folder::{
     create_synced_folder, named, remove_drafts, replace_file, sync_folder, synced_draft, unless_missing,
 };
+use crate::open::{OpenSegments, share_of_memory};
 use crate::{Segment, SegmentId};
 
 const KEPT: &str = "segments";
@@ -35,6 +36,8 @@ const DISK_FILE: &str = "disk-id";
 const TRIAL_FILE: &str = "trial.segment";
 /// Linux allows a process 65,530 mappings by default. This leaves room for those of the cache and of side files.
 const MAX_OPEN_SEGMENTS: u64 = 28_000;
+/// They may take one part in this many of the node's memory.
+const OPEN_SHARE: usize = 8;
 /// A copy that was checked as it was written is taken to be sound for so long, unless its file has changed.
 const FRESH_FOR: Duration = Duration::from_secs(3600);
 
@@ -43,7 +46,7 @@ pub struct Store {
     quarantine_dir: PathBuf,
     scratch_dir: PathBuf,
     disk: String,
-    open: Cache<SegmentId, Arc<Segment>>,
+    open: OpenSegments<SegmentId>,
     /// The files that were written lately, each with the time of its last change.
     fresh: Cache<SegmentId, (i64, i64)>,
     /// Shared while a file is opened, and exclusive while one is replaced or removed, so that `open` never
@@ -87,11 +90,13 @@ impl Store {
                 disk
             }
         };
-        let open = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(MAX_OPEN_SEGMENTS);
+        let open = OpenSegments::new(None, |segment| {
+            share_of_memory(segment.memory(), OPEN_SHARE).max(1.0 / MAX_OPEN_SEGMENTS as f64)
+        });
         let fresh = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(MAX_OPEN_SEGMENTS);
         let (fresh, names, unsound) =
             (fresh.time_to_live(FRESH_FOR).build(), RwLock::default(), Mutex::default());
-        Ok(Self { kept_dir, quarantine_dir, scratch_dir, disk, open: open.build(), fresh, names, unsound })
+        Ok(Self { kept_dir, quarantine_dir, scratch_dir, disk, open, fresh, names, unsound })
     }
 
     /// Reads a kept segment of a folder without writing anything there, as for a backup.
@@ -146,7 +151,7 @@ impl Store {
         {
             let _names = self.names.write();
             file.persist(self.path(id)).map_err(|failed| failed.error)?;
-            self.open.invalidate(&id);
+            self.open.close(&id);
             // A disk may take files that it will not give back.
             File::open(self.path(id)).inspect_err(|_| _ = self.note_unreadable(id))?;
             self.unsound.lock().remove(&id);
@@ -163,7 +168,7 @@ impl Store {
     /// Stops reading and listing the segment. Its file stays until `put` or `remove`.
     pub fn quarantine(&self, id: SegmentId) {
         let _names = self.names.write();
-        self.open.invalidate(&id);
+        self.open.close(&id);
         if fs::rename(self.path(id), self.quarantined_path(id)).is_err() {
             self.unsound.lock().insert(id, Flaw::Corrupt);
         }
@@ -171,7 +176,7 @@ impl Store {
 
     /// Stops listing the segment until it has been opened. Returns whether that is news.
     pub fn note_unreadable(&self, id: SegmentId) -> bool {
-        self.open.invalidate(&id);
+        self.open.close(&id);
         self.unsound.lock().insert(id, Flaw::Unreadable).is_none()
     }
 
@@ -268,12 +273,11 @@ impl Store {
     /// Drops the kept or quarantined copy, if there is one. Whoever is reading one can finish.
     pub fn remove(&self, id: SegmentId) -> Result<()> {
         let _names = self.names.write();
-        self.open.invalidate(&id);
+        self.open.close(&id);
         unless_missing(fs::remove_file(self.path(id)))?;
         self.unsound.lock().remove(&id);
         unless_missing(fs::remove_file(self.quarantined_path(id)))?;
-        // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
-        self.open.run_pending_tasks();
+        self.open.tidy();
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use crate::{Definition, MaskFiles, Provenance, Stored, Table};
 /// What a record that has no statistics weighs in a checkpoint, as a share of a segment.
 const LIGHT: f64 = 0.125;
 /// A segment has statistics for each column, and weighs as more than one if they take more than this.
-const USUAL_BYTES: f64 = 8192.0;
+pub(super) const USUAL_BYTES: f64 = 8192.0;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Delta {

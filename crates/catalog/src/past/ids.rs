@@ -12,6 +12,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Receipt;
+use crate::history::retain;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Descent {
@@ -117,7 +118,7 @@ impl Descent {
 
     /// `keep` is given a table's id, and the version of a cut or a load.
     pub fn retain(&mut self, keep: impl Fn(u64, u64) -> bool) {
-        self.cuts = self.cuts.clone().into_iter().filter(|(key, _)| keep(key.0, key.1)).collect();
-        self.aside = self.aside.clone().into_iter().filter(|(key, _)| keep(key.0, key.2)).collect();
+        retain(&mut self.cuts, |key, _| keep(key.0, key.1));
+        retain(&mut self.aside, |key, _| keep(key.0, key.2));
     }
 }

@@ -19,7 +19,7 @@ mod stamp;
 mod state;
 mod thinning;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use ballpark_storage::SegmentId;
@@ -33,7 +33,9 @@ pub use self::revert::{Revert, RevertedTable};
 pub use self::stamp::{Reading, Stamp, agree_on_time, agreed_time, on_behalf_of};
 pub use self::state::Belongings;
 pub use self::thinning::{Allowance, Forgetting};
-use crate::{Change, QUERY_HISTORY, Reckoning, Snapshot, Stored, Table, is_staging, is_temporary};
+use crate::{
+    Change, QUERY_HISTORY, Reckoning, Snapshot, Stored, Table, is_staging, is_temporary, tombstones_owner,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Past {
@@ -316,9 +318,24 @@ impl Snapshot {
         // A table's deleted keys are a part of each of its versions. Up to format 18 they made none by themselves.
         let has_other_keys =
             if format >= 19 { self.owners_of_changed_tombstones(before) } else { HashSet::new() };
+        let changes = Vec::from_iter(self.changed_tables(before));
+        let suspects = match is_first {
+            true => Vec::from_iter(self.tables.values()),
+            false => {
+                let tables = changes.iter().filter_map(|(old, new)| new.or(*old));
+                let names =
+                    tables.flat_map(|table| [Some(table.name.as_str()), tombstones_owner(&table.name)]);
+                BTreeSet::from_iter(names.flatten())
+                    .into_iter()
+                    .filter_map(|name| self.tables.get(name))
+                    .collect()
+            }
+        };
+        let suspects = Vec::from_iter(suspects.into_iter().cloned());
+        let replaced = BTreeSet::from_iter(changes.iter().filter_map(|(old, _)| Some(old.as_ref()?.id)));
         let (version, timelines) = (self.version, &mut self.past.timelines);
         let mut live = HashSet::new();
-        for table in self.tables.values().filter(|table| has_versions(&table.name)) {
+        for table in suspects.iter().filter(|table| has_versions(&table.name)) {
             live.insert(table.id);
             let has_other_keys = has_other_keys.contains(&table.id);
             match timelines.get(&table.id) {
@@ -362,9 +379,8 @@ impl Snapshot {
                 }
             }
         }
-        let gone = timelines.iter().filter(|(id, it)| it.present.is_some() && !live.contains(*id));
-        for id in Vec::from_iter(gone.map(|(id, _)| *id)) {
-            let timeline = &mut timelines[&id];
+        for id in replaced.iter().filter(|id| !live.contains(*id)) {
+            let Some(timeline) = timelines.get_mut(id).filter(|it| it.present.is_some()) else { continue };
             timeline.dropped = timeline.present.as_ref().map(|table| before.belongings_of(table).into());
             timeline.follow(None, false, version, &stamp);
         }

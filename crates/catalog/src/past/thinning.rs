@@ -13,12 +13,14 @@ use std::time::Duration;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::delta::Cost;
+use super::delta::{Cost, USUAL_BYTES};
 use super::{Action, Earlier, Timeline};
 use crate::{Snapshot, personal_schema_of, tombstones_owner};
 
 /// A day of small writes, one every five seconds, weighs about half of this.
 const SPARE_WEIGHT: f64 = 50_000.0;
+/// On a small coordinator it is less, so that they take at most one part in this many of its memory.
+const SHARE_OF_MEMORY: usize = 8;
 const SPARE_BYTES: f64 = (1u64 << 30) as f64;
 /// The share of a table's versions that one step of thinning forgets.
 const THINNED: f64 = 0.125;
@@ -37,7 +39,8 @@ pub struct Allowance {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { weight: SPARE_WEIGHT, bytes: SPARE_BYTES }
+        let affordable = (ballpark_memory::total() / SHARE_OF_MEMORY) as f64 / USUAL_BYTES;
+        Self { weight: SPARE_WEIGHT.min(affordable), bytes: SPARE_BYTES }
     }
 }
 

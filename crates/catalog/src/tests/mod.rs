@@ -10,6 +10,7 @@ mod past;
 mod placement;
 mod replicas;
 mod segments;
+mod versions;
 mod zones;
 
 use crate::Worker;

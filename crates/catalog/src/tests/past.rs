@@ -19,19 +19,20 @@ use crate::{
 };
 
 const SECOND: Duration = Duration::from_secs(1);
-/// So many entries stay in the history.
-const KEPT: u64 = 12;
 
 /// A log whose entries are stamped by a clock of its own.
 pub struct Log {
     pub history: History,
     entries: Vec<(u64, Vec<u8>)>,
     time: Duration,
+    /// So many entries stay in the history.
+    pub kept: u64,
 }
 
 impl Log {
     pub fn new() -> Self {
-        let mut log = Self { history: History::default(), entries: Vec::new(), time: 1000 * SECOND };
+        let mut log =
+            Self { history: History::default(), entries: Vec::new(), time: 1000 * SECOND, kept: 12 };
         log.commit("", Change::Found { cluster: 1, secret: [0; 32], partitions: 4, copies: 2 });
         log.commit("", Change::Join(vec![worker(0, 0), worker(2, 2)]));
         log.create();
@@ -60,7 +61,7 @@ impl Log {
         let (version, record) = (self.now().version + 1, encode(&self.history.next_entry(stamped)).unwrap());
         self.entries.push((version, record.clone()));
         let tail = Tail {
-            oldest: self.history.oldest().max(version.saturating_sub(KEPT)),
+            oldest: self.history.oldest().max(version.saturating_sub(self.kept)),
             checkpoint: None,
             entries: vec![(version, record)],
             end: version,
@@ -91,14 +92,14 @@ impl Log {
         Write::of(&self.now().tables["t"], self.now().version)
     }
 
-    fn insert(&mut self, user: &str, rows: u64) {
+    pub fn insert(&mut self, user: &str, rows: u64) {
         self.commit(
             user,
             Change::Write(Write { added: vec![segment(rows, &[0, 2])], ..self.write() }.into()),
         );
     }
 
-    fn delete_a_row(&mut self, user: &str, from: SegmentVersion) {
+    pub fn delete_a_row(&mut self, user: &str, from: SegmentVersion) {
         let mask =
             PlacedMask::new(segment(1, &[0, 2]), vec![(from.id, Deleted::of(&[from.deleted.rows as u32]))]);
         self.commit(
@@ -107,7 +108,7 @@ impl Log {
         );
     }
 
-    fn merge(&mut self, removed: Vec<SegmentVersion>) {
+    pub fn merge(&mut self, removed: Vec<SegmentVersion>) {
         let now = self.now();
         let rows = removed.iter().map(|it| now.tables["t"].segments.get(it.id).unwrap().live_rows()).sum();
         let (table_id, added) = (now.tables["t"].id, vec![segment(rows, &[0, 2])]);

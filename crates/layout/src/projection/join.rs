@@ -95,7 +95,12 @@ impl Joins {
             ));
         }
         let longest_text = |table: &Table, column: usize| {
-            table.segments.iter().map(|it| it.info.columns[column].longest_text as usize).max().unwrap_or(0)
+            table
+                .segments
+                .iter()
+                .map(|it| it.info.columns.of(column).longest_text as usize)
+                .max()
+                .unwrap_or(0)
         };
         let texts = sources.iter().zip(&given).flat_map(|(&table, columns)| {
             let is_text = |&&at: &&usize| *table.schema.field(at).data_type() == DataType::Utf8View;

@@ -164,7 +164,7 @@ impl Step {
         };
         let touched = self.touched();
         let rows = |(one, other): &Touched| one.live_rows().abs_diff(other.map_or(0, |it| it.live_rows()));
-        let ranges = touched.iter().map(|(one, _)| KeyRange::of(one.info.columns[key].range));
+        let ranges = touched.iter().map(|(one, _)| KeyRange::of(one.info.columns.of(key).range));
         let (rows, range) =
             (touched.iter().map(rows).sum::<u64>(), ranges.fold(KeyRange::NONE, KeyRange::and));
         if rows > MOST_LISTED || rows > FEW_ROWS && range.1.abs_diff(range.0) < DENSE * rows {

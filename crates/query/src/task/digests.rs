@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 use super::lot::{FEW_SEGMENTS, Lot};
 
 /// How many segments a node remembers in lots, and as many again in lists of lots.
-const KNOWN_SEGMENTS: u32 = 1 << 20;
+const KNOWN_SEGMENTS: usize = 1 << 20;
+/// A small node remembers one for so many bytes of its memory, which then go to them for about a twentieth.
+const MEMORY_FOR_A_SEGMENT: usize = 4 << 10;
 /// However short or long those lists are, it remembers no more and no fewer than these.
 const KNOWN_LISTS: (u32, u32) = (128, 32);
 /// Each coordinator knows only the versions that its own queries have read, so a worker names several.
@@ -107,16 +109,20 @@ impl Lacks {
 
 impl Default for Digests {
     fn default() -> Self {
-        let weigh = |_: &u128, it: &Version| {
-            (segments(&it.lots) as u32).clamp(KNOWN_SEGMENTS / KNOWN_LISTS.0, KNOWN_SEGMENTS / KNOWN_LISTS.1)
+        let known = KNOWN_SEGMENTS.min(ballpark_memory::total() / MEMORY_FOR_A_SEGMENT) as u32;
+        let weigh = move |_: &u128, it: &Version| {
+            (segments(&it.lots) as u32).clamp(known / KNOWN_LISTS.0, known / KNOWN_LISTS.1)
         };
         let lists = Cache::builder().eviction_policy(EvictionPolicy::lru()).weigher(weigh);
         let lots = Cache::builder().eviction_policy(EvictionPolicy::lru());
-        let lots = lots.weigher(|_, segments: &Arc<[SegmentSpec]>| segments.len() as u32);
+        // Two columns of a map take about as much as the rest of a segment.
+        let weight =
+            |it: &SegmentSpec| 1 + it.columns.as_ref().map_or(0, |map| map.kept().count() as u32 / 2);
+        let lots = lots.weigher(move |_, segments: &Arc<[SegmentSpec]>| segments.iter().map(weight).sum());
         let differences = Cache::builder().eviction_policy(EvictionPolicy::lru());
         Self {
-            lists: lists.max_capacity(KNOWN_SEGMENTS.into()).build(),
-            lots: lots.max_capacity(KNOWN_SEGMENTS.into()).build(),
+            lists: lists.max_capacity(known.into()).build(),
+            lots: lots.max_capacity(known.into()).build(),
             differences: differences.max_capacity(KNOWN_LISTS.1.into()).build(),
         }
     }

@@ -32,7 +32,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const REMEMBER_FOR: Duration = Duration::from_secs(3600);
 /// A silent worker that was never known to have a segment may have it all the same, and is given so long to return.
 const WAIT_FOR_OTHERS: Duration = Duration::from_secs(60);
-const MASK_FILE_BYTES: u64 = 64 << 20;
+/// The mask files that a coordinator holds take at most so many bytes, and one part in so many of its memory.
+const MASK_FILE_BYTES: (usize, usize) = (64 << 20, 16);
 
 /// Say which of these segments you keep.
 #[derive(Serialize, Deserialize)]
@@ -79,8 +80,8 @@ impl Default for Whereabouts {
             searches: Arc::default(),
             mask_files: Cache::builder()
                 .eviction_policy(EvictionPolicy::lru())
-                .max_capacity(MASK_FILE_BYTES)
-                .weigher(|_, file: &Arc<Segment>| file.info().bytes as u32)
+                .max_capacity(MASK_FILE_BYTES.0.min(ballpark_memory::total() / MASK_FILE_BYTES.1) as u64)
+                .weigher(|_, file: &Arc<Segment>| (file.info().bytes as usize + file.memory()) as u32)
                 .build(),
             pins: Arc::default(),
             past_pins: Arc::default(),

@@ -296,7 +296,7 @@ impl Builds {
         self.turn(segments.iter().map(|info| (4 * PAGE_ROWS * mean_row(info)) >> 20).max().unwrap_or(0)).await
     }
 
-    async fn turn(&self, mib: u64) -> Option<OwnedSemaphorePermit> {
+    pub(super) async fn turn(&self, mib: u64) -> Option<OwnedSemaphorePermit> {
         if mib <= LIGHT_MIB {
             return self.light.clone().acquire_owned().await.ok();
         }

@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::build::Built;
 use crate::SegmentStore;
 
+/// Each row is a pair of 20 bytes, which is sorted and encoded.
+const MEMORY_FOR_A_ROW: u64 = 80;
+
 /// Build one mask file, and keep it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BuildMask {
@@ -35,10 +38,17 @@ pub enum MaskSource {
 }
 
 impl MaskSource {
+    fn rows(&self) -> u64 {
+        match self {
+            Self::Rows(rows) => rows.len() as u64,
+            Self::Files { segments, .. } => segments.iter().map(|it| it.version.deleted.rows).sum(),
+        }
+    }
+
     /// What the file will have of each segment.
     pub fn segments(&self) -> Vec<(SegmentId, Deleted)> {
         match self {
-            Self::Rows(rows) => rows.iter().map(|(segment, rows)| (segment, Deleted::of(rows))).collect(),
+            Self::Rows(rows) => rows.iter().map(|(segment, rows)| (segment, Deleted::of_set(rows))).collect(),
             Self::Files { segments, .. } => segments.iter().map(|it| (it.id(), it.version.deleted)).collect(),
         }
     }
@@ -59,11 +69,17 @@ async fn build(
     node: &Arc<SegmentStore>,
     BuildMask { source, partition, is_optional }: BuildMask,
 ) -> Result<Built> {
+    let turn = node.builds.turn((source.rows() * MEMORY_FOR_A_ROW) >> 20).await;
+    // The work goes on when its request is dropped, and so must its turn.
+    let build = move |rows: DeletedRows| {
+        let _turn = turn;
+        rows.build_file()
+    };
     let (info, bytes) = match source {
-        MaskSource::Rows(rows) => blocking(move || rows.build_file()).await?,
+        MaskSource::Rows(rows) => blocking(move || build(rows)).await?,
         MaskSource::Files { segments, files } => {
             let files = node.files(files.iter().map(|file| (file.id, &file.holders[..])).collect()).await?;
-            node.read_checked(files, move |_, files| merged(&segments, files)?.build_file()).await?
+            node.read_checked(files, move |_, files| build(merged(&segments, files)?)).await?
         }
     };
     node.keep_new(info.id, bytes, is_optional).await?;
@@ -76,7 +92,7 @@ fn merged(segments: &[SegmentSpec], files: &HashMap<SegmentId, Arc<Segment>>) ->
     for spec in segments {
         let each = spec.mask_files.iter().map(|file| read_mask_file(&files[file], spec.id()));
         merged.add(spec.id(), each.collect::<Result<Vec<_>>>()?.concat());
-        if Deleted::of(merged.of(spec.id())) != spec.version.deleted {
+        if Deleted::of_set(merged.of(spec.id())) != spec.version.deleted {
             return Err(Error::bug(format!(
                 "the masks of segment {} are not as the catalog says",
                 spec.id()

@@ -138,7 +138,14 @@ fn build_segment(rows: &Load, band: &Band, layout: Layout, fan_out: &FanOut) -> 
     };
     let here =
         |keys: &[Position]| keys.iter().copied().filter(|key| positions.binary_search(key).is_ok()).collect();
-    let footer = Footer { info, runs, columns, hot_keys: here(&fan_out.hot), counted: fan_out.counted(band) };
+    let footer = Footer {
+        info,
+        runs,
+        columns,
+        hot_keys: here(&fan_out.hot),
+        counted: fan_out.counted(band),
+        length: 0,
+    };
     let file = footer.write(writer)?;
     Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))
 }

@@ -55,5 +55,5 @@ pub(crate) fn write_side_file(
         vec![Column { encoding, per_run: false, outliers, searches: Default::default() }],
         Counted::new(None, &[], Roll::default()),
     );
-    Footer { info, runs, columns, hot_keys: Vec::new(), counted }.write(writer)
+    Footer { info, runs, columns, hot_keys: Vec::new(), counted, length: 0 }.write(writer)
 }

@@ -57,7 +57,7 @@ pub(crate) use text::Strings;
 
 use crate::keys::Counted;
 use crate::paging::Contents;
-use crate::{Position, SegmentInfo};
+use crate::{ColumnStats, Position, SegmentInfo};
 
 const MAGIC: [u8; 8] = *b"BALLPARK";
 const VERSION: u32 = 12;
@@ -76,6 +76,9 @@ pub(crate) struct Footer {
     pub columns: Vec<Column>,
     pub hot_keys: Vec<Position>,
     pub counted: Counted,
+    /// Its length in the file, which is filled in on reading.
+    #[serde(skip)]
+    pub length: usize,
 }
 
 impl Footer {
@@ -107,15 +110,22 @@ impl Footer {
         let footer = footer.ok_or_else(|| corrupt("its footer fails its checksum"))?;
         let footer = postcard::from_bytes::<Self>(&footer).ok().filter(Self::is_consistent);
         let mut footer = footer.ok_or_else(|| corrupt("its footer is malformed"))?;
-        footer.info.bytes = file.len() as u64;
+        (footer.info.bytes, footer.length) = (file.len() as u64, length as usize);
+        footer.columns.shrink_to_fit();
         Ok(footer)
+    }
+
+    /// About how much it takes once it is decoded. The statistics are unpacked for the file, and again for each other shape that
+    /// it is read in. Its lists of keys and rows have numbers that are a few times as long as in the file.
+    pub fn memory(&self) -> usize {
+        self.columns.len() * (size_of::<Column>() + 2 * size_of::<ColumnStats>()) + 3 * self.length
     }
 
     fn is_consistent(&self) -> bool {
         let rows = self.info.stored_rows;
         rows <= MAX_ROWS as u64
             && rows == u64::from(self.runs.rows())
-            && self.columns.len() == self.info.columns.len()
+            && self.columns.len() == self.info.columns[..].len()
     }
 }
 

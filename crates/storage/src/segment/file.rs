@@ -19,7 +19,11 @@ use crate::keys::{Counted, Roll, Rolls};
 use crate::paging::Contents;
 use crate::{ColumnMap, PartitionId, Position};
 
-const REMEMBERED_SEEKS: usize = 1024;
+/// The fewest and the most seeks of one kind that a file remembers. Between those it is one for so many rows.
+const REMEMBERED_SEEKS: (usize, usize) = (16, 896);
+const ROWS_FOR_A_SEEK: usize = 32;
+/// For one of each kind, with the spare room of their tables.
+const BYTES_FOR_SEEKS: usize = 40;
 
 /// What all the views of one file share.
 pub(super) struct SegmentFile {
@@ -51,7 +55,7 @@ impl SegmentFile {
             let (info, counted) = (self.footer.info.clone(), Counted::new(None, &[], Roll::default()));
             let positions = info.partition.map_or(0..=Position::MAX, PartitionId::positions);
             let runs = Runs::evenly_spaced(self.footer.runs.rows(), positions, info.id.as_u128() as u64);
-            let footer = Footer { info, runs, columns: Vec::new(), hot_keys: Vec::new(), counted };
+            let footer = Footer { info, runs, columns: Vec::new(), hot_keys: Vec::new(), counted, length: 0 };
             Self::new(footer, Bytes::new().into()).into()
         })
     }
@@ -69,14 +73,26 @@ impl SegmentFile {
     }
 
     pub fn rows_of(&self, key: Position) -> Result<Range<u32>> {
-        remembered(&self.rows_of_keys, key, || self.rows_at(key..=key))
+        remembered(&self.rows_of_keys, self.most_seeks(), key, || self.rows_at(key..=key))
     }
 
     pub fn rows_of_slice(&self, positions: &RangeInclusive<Position>) -> Result<Range<u32>> {
         if let Some(rows) = self.footer.runs.rows_known_at(positions) {
             return Ok(rows);
         }
-        remembered(&self.rows_of_slices, positions.clone(), || self.rows_at(positions.clone()))
+        remembered(&self.rows_of_slices, self.most_seeks(), positions.clone(), || {
+            self.rows_at(positions.clone())
+        })
+    }
+
+    fn most_seeks(&self) -> usize {
+        (self.footer.info.stored_rows as usize / ROWS_FOR_A_SEEK)
+            .clamp(REMEMBERED_SEEKS.0, REMEMBERED_SEEKS.1)
+    }
+
+    /// The most that the seeks which it remembers can take.
+    pub fn memory_for_seeks(&self) -> usize {
+        self.most_seeks() * BYTES_FOR_SEEKS
     }
 
     #[cold]
@@ -87,6 +103,7 @@ impl SegmentFile {
 
 fn remembered<K: Hash + Eq, T: Clone>(
     known: &Mutex<HashMap<K, T>>,
+    most: usize,
     sought: K,
     seek: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
@@ -94,7 +111,7 @@ fn remembered<K: Hash + Eq, T: Clone>(
         return Ok(found.clone());
     }
     let (found, mut known) = (seek()?, known.lock());
-    if known.len() < REMEMBERED_SEEKS {
+    if known.len() < most {
         known.insert(sought, found.clone());
     }
     Ok(found)

@@ -296,6 +296,16 @@ impl Segment {
         fitting(widest).max(fitting(average).min(PAGE_VALUES as u64)).clamp(1, BATCH_ROWS) as u32
     }
 
+    /// About how much memory its file takes while it is open, if nothing is sought in it.
+    pub(crate) fn footer_memory(&self) -> usize {
+        size_of::<SegmentFile>() + size_of_val(&*self.columns) + self.file.footer.memory()
+    }
+
+    /// The same, however much is.
+    pub fn memory(&self) -> usize {
+        self.footer_memory() + self.file.memory_for_seeks()
+    }
+
     pub(crate) fn contents(&self) -> &Contents {
         &self.file.contents
     }

@@ -76,7 +76,7 @@ fn a_mask_file_gives_each_segment_its_own_rows() {
     for segment in segments {
         let mut found = read_mask_file(&file, segment).unwrap();
         found.sort_unstable();
-        assert_eq!(found, rows.of(segment));
+        assert_eq!(found, Vec::from_iter(rows.of(segment)));
     }
     rows.add(segments[3], 0..2 << 20);
     assert!(rows.build_file().is_err());

@@ -22,7 +22,8 @@ use crate::door::{Held, REQUEST_BYTES, Room};
 use crate::http::STALL;
 use crate::ipc::{self, Decoder, malformed};
 
-const MAX_MESSAGE_BYTES: usize = 256 << 20;
+/// It is whole in memory, so on a small coordinator it may take only one part in so many of that.
+const MAX_MESSAGE_BYTES: (usize, usize) = (256 << 20, 3);
 /// A batch takes some 50 bytes of it for each column.
 const MAX_METADATA_BYTES: usize = 16 << 20;
 /// How long a message that is still arriving may keep room for which another load waits.
@@ -94,8 +95,9 @@ impl Reader {
     }
 
     async fn take(&mut self, length: usize) -> Result<Buffer> {
-        if length > MAX_MESSAGE_BYTES {
-            let limit = MAX_MESSAGE_BYTES >> 20;
+        let most = MAX_MESSAGE_BYTES.0.min(ballpark_memory::total() / MAX_MESSAGE_BYTES.1);
+        if length > most {
+            let limit = most >> 20;
             return Err(Error::user(
                 Code::TooLarge,
                 format!("a batch is over {limit} MiB; send smaller batches"),
