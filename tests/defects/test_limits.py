@@ -153,7 +153,6 @@ def test_JS01_a_checkpoint_of_the_catalog_does_not_stop_a_feed(start):
     )
 
 
-@pytest.mark.xfail(reason="JS02")
 @pytest.mark.slow
 def test_JS02_a_delete_with_a_subquery_keeps_within_the_nodes_memory(start):
     small = "--worker-flag=--threads=2 --worker-flag=--memory=600 --coordinator-flag=--memory=600"
@@ -169,7 +168,6 @@ def test_JS02_a_delete_with_a_subquery_keeps_within_the_nodes_memory(start):
     assert cluster.sql("SELECT COUNT(*) FROM events") == [[3000000 if last["state"] == "exact" else 30000000]]
 
 
-@pytest.mark.xfail(reason="JS03")
 @pytest.mark.slow
 def test_JS03_a_feed_into_a_wide_table_keeps_a_worker_within_its_memory(start):
     cluster = start(2, "--workers 3 --worker-flag=--threads=2 --worker-flag=--memory=400")
@@ -182,7 +180,6 @@ def test_JS03_a_feed_into_a_wide_table_keeps_a_worker_within_its_memory(start):
     assert cluster.sql("SELECT COUNT(*) FROM t") == [[2 * loads]]
 
 
-@pytest.mark.xfail(reason="JS04")
 @pytest.mark.slow
 def test_JS04_a_merge_gets_through_beside_a_feed(start):
     cluster = start(1, "--workers 2 --worker-flag=--threads=2")
@@ -359,7 +356,6 @@ def test_JS10_first_askings_at_once_keep_workers_within_their_memory(start):
     assert max(workers().values()) <= 400, f"workers of 400 MiB took {workers()}"
 
 
-@pytest.mark.xfail(reason="JS11")
 @pytest.mark.slow
 def test_JS11_a_delete_using_a_hot_key_does_not_list_every_pair(start):
     spill = "--worker-flag=--exact-spill=1000 --coordinator-flag=--exact-spill=1000"

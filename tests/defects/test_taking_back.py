@@ -382,7 +382,6 @@ def test_JW19_an_answers_snapshot_does_not_name_another_table_after_a_swap(up):
     assert outcome(cluster, again) or cluster.sql(again) == then["rows"]
 
 
-@pytest.mark.xfail(reason="JW20")
 @pytest.mark.slow
 def test_JW20_a_replacement_in_a_keyed_table_gets_through_beside_a_feed(up):
     cluster, stop, updates = up("--workers 3 --layout fixed"), threading.Event(), []

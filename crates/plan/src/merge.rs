@@ -5,11 +5,15 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use ballpark_catalog::{Privilege, Table};
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use ballpark_sql::Scalar;
 use ballpark_storage::convert;
+use datafusion::logical_expr::LogicalPlanBuilder;
 
 use crate::ExactPlan;
+
+/// So many take no time to list.
+const FEW_CHANGES: u64 = 1 << 20;
 
 /// MERGE, and each UPDATE or DELETE that reads more than the row that it changes.
 #[derive(Clone, Debug)]
@@ -37,6 +41,24 @@ impl MergePlan {
     pub const PLACE_COLUMNS: [&str; 2] = ["(segment)", "(row)"];
     /// How many columns of [`Self::changes`] come before the table's.
     pub const LEADING_COLUMNS: usize = 3;
+
+    /// A number of changes that it is unlikely to reach unless a row is matched twice, as by each pair of a hot key. `None` if that
+    /// cannot fail it.
+    pub fn unlikely_changes(&self) -> Option<usize> {
+        let inserted = match self.privileges.contains(&Privilege::Insert) {
+            true => self.changes.segments.iter().flatten().map(|stored| stored.live_rows()).sum(),
+            false => 0,
+        };
+        let most = (self.table.rows() + inserted).max(FEW_CHANGES) as usize;
+        (self.kind != MergeKind::Delete).then_some(most + 1)
+    }
+
+    /// Any so many of its changes, or all if there are fewer.
+    pub fn changes_up_to(&self, most: usize) -> Result<ExactPlan> {
+        let limited = LogicalPlanBuilder::from(self.changes.logical.clone()).limit(0, Some(most));
+        let logical = limited.and_then(LogicalPlanBuilder::build).map_err(Error::bug)?;
+        Ok(ExactPlan { logical, ..self.changes.clone() })
+    }
 }
 
 /// INSERT .. ON CONFLICT.

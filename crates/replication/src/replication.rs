@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::claims::{self, Claimant, Ticket, Turns};
+use crate::claims::{self, Turns};
 use crate::copies::Whereabouts;
 use crate::ingest::{self, Delivery, Laggards, Spooler, Uncommitted, within_memory};
 use crate::reachability::{self, Reachability};
@@ -25,6 +25,7 @@ use crate::upkeep::{self, Upkeep, UpkeepOptions};
 const MOST_ROUTING_CORES: usize = 8;
 /// For each segment, so that checkpoints take about a megabyte a second.
 const CHECKPOINT_PAUSE: Duration = Duration::from_micros(1500);
+const WEIGH_HISTORY_EVERY: Duration = Duration::from_secs(1);
 
 pub struct ReplicationOptions {
     pub history: Duration,
@@ -115,12 +116,6 @@ impl Replication {
         Delivery::new(self, &self.uncommitted, table)
     }
 
-    /// A writer to this table that begins now.
-    pub fn claimant(&self, table_id: u64) -> Claimant<'_> {
-        let ticket = Ticket::at(self.catalog.known().version);
-        Claimant::new(&self.turns, &self.peers, self.others(), table_id, ticket)
-    }
-
     /// What is wrong with this coordinator's own disk.
     pub async fn disk_fault(&self) -> Option<Error> {
         self.disk.fault(PROBE_EVERY).await
@@ -142,7 +137,8 @@ impl Replication {
             let segments =
                 known.past.weight() + known.stored_tables().map(|it| it.segments.len()).sum::<usize>();
             drop(known);
-            sleep((CHECKPOINT_PAUSE * segments as u32).clamp(self.history / 8, self.history * 2 / 3)).await;
+            let pause = (CHECKPOINT_PAUSE * segments as u32).clamp(self.history / 8, self.history * 2 / 3);
+            _ = tokio::time::timeout(pause, self.until_history_is_too_long()).await;
             // A query can be resumed only from a snapshot that the log still has.
             let oldest_read = self.in_use().await.oldest_snapshot;
             let untold = self.before_untold_joinings().first().map(|before| before.version);
@@ -150,6 +146,15 @@ impl Replication {
             let age = if self.upkeep.leads() { self.history } else { 2 * self.history };
             if let Err(error) = self.catalog.forget_unread(age, oldest_read).await {
                 tracing::warn!(%error, "could not checkpoint the catalog");
+            }
+        }
+    }
+
+    async fn until_history_is_too_long(&self) {
+        loop {
+            sleep(WEIGH_HISTORY_EVERY).await;
+            if self.catalog.is_too_long() {
+                return;
             }
         }
     }

@@ -112,7 +112,7 @@ impl<'a> Commit<'a> {
         let (change, rule) = (&change, &rule);
         let attempt = |snapshot| async move {
             let change = change(snapshot).await?;
-            self.writes.turns.put_off(&change, &self.writes.catalog.known()).await;
+            let _turns = self.writes.turns_of_loads(&change, None).await;
             Ok(self.offer_with(files, change, rule).await?.version())
         };
         files.commit_once(load_id, attempt).await.map(|version| self.landed(version))

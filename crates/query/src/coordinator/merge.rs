@@ -12,14 +12,27 @@ use ballpark_write::keys::{Merge, upsert_as_read};
 
 use super::run::Run;
 
+/// A statement that has more changes than seemed likely is run again, with room for so many times as many.
+const MORE_CHANGES: usize = 32;
+
 impl Run {
     pub(super) async fn changes_of(
         &mut self,
         plan: &MergePlan,
         has_client: impl Fn() -> bool,
     ) -> Result<Merge> {
-        let (changes, plan) = (self.select(&plan.changes, has_client).await?, plan.clone());
-        blocking(move || Merge::of(plan, changes)).await
+        let mut most = plan.unlikely_changes();
+        loop {
+            let query = most.map_or_else(|| Ok(plan.changes.clone()), |most| plan.changes_up_to(most))?;
+            let (changes, plan) = (self.select(&query, &has_client).await?, plan.clone());
+            let are_all = most.is_none_or(|most| changes.num_rows() < most);
+            // Some of the changes are enough to show that they contradict each other.
+            let merge = blocking(move || Merge::of(plan, changes)).await?;
+            if are_all {
+                return Ok(merge);
+            }
+            most = most.and_then(|most| most.checked_mul(MORE_CHANGES));
+        }
     }
 
     /// For a MERGE, or an upsert that reads its own table. Returns how many rows it has changed.

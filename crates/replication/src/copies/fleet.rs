@@ -82,7 +82,7 @@ impl Fleet for Replication {
     }
 
     async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
-        self.turns.put_off(&change, &self.catalog.known()).await;
+        let _turns = self.turns_of_loads(&change, None).await;
         self.catalog.commit(change).await
     }
 

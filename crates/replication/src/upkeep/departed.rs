@@ -3,12 +3,24 @@
 //! The catalog does not record where these go. They are put on their partition's homes, which is where an undo has them kept,
 //! or on the next in line for a home that cannot take them. The sweep spares any copy of a file that the history has.
 
+use std::time::{Duration, Instant};
+
 use ballpark_catalog::{KeptFile, Located, Snapshot, Worker};
 use itertools::Itertools;
 
 use super::Steward;
 use super::repair::{LEAST_CHARGE_BYTES, Repairs, View, by_receiver};
 use crate::copies::{Fleet, Keep, Verify, home_partition};
+
+/// A feed leaves tens of thousands of such files. While all have their copies, the next look at them waits so long for each.
+const REST_FOR_A_FILE: Duration = Duration::from_micros(200);
+
+/// What a look has found in order. Any news of a worker ends it at once.
+pub(super) struct Rest {
+    until: Instant,
+    /// When each had started, and whether it was retiring, was silent, and had been asked for its files since.
+    workers: Vec<(u64, bool, bool, bool)>,
+}
 
 /// One copy that is to be made.
 pub struct Spare {
@@ -22,6 +34,16 @@ impl<F: Fleet> Steward<'_, F> {
     pub fn plan_spares(&self, repairs: &mut Repairs) -> Vec<Spare> {
         let history = self.fleet.catalog().referenced();
         let (snapshot, survey, now) = (history.latest(), self.survey.lock(), self.fleet.now());
+        let workers = Vec::from_iter(snapshot.workers.values().map(|worker| {
+            let seen = survey.workers.get(&worker.name);
+            let is_surveyed = seen.is_some_and(|it| it.version >= worker.joined);
+            (worker.joined, worker.retiring, seen.is_some_and(|it| it.is_silent()), is_surveyed)
+        }));
+        let mut rest = self.rest.lock();
+        rest.take_if(|rest| now >= rest.until || rest.workers != workers);
+        if rest.is_some() {
+            return Vec::new();
+        }
         let (unlisted, view) = (survey.spares(), View::new(snapshot, &survey, now, self.options.away_after));
         let spares_of = |KeptFile { stored, table, .. }: KeptFile, sources: &[&String]| {
             let seen = |worker: &Worker| survey.workers.get(&worker.name);
@@ -44,11 +66,13 @@ impl<F: Fleet> Steward<'_, F> {
             snapshot.homes_among(partition, can_have).into_iter().filter(is_due).map(spare).collect_vec()
         };
         let silent = survey.workers.iter().filter(|(_, seen)| seen.is_silent()).collect_vec();
-        let mut due = Vec::new();
+        let (mut due, mut files, mut in_order) = (Vec::new(), 0, 0);
         for file in history.kept_files() {
+            files += 1;
             let sources = survey.holders_of(&file, &unlisted);
             let is_awaited = history.contains(&file.stored.info.id);
             if view.are_enough(&if is_awaited { sources.clone() } else { staying(&sources, snapshot) }) {
+                in_order += 1;
                 continue;
             }
             if sources.is_empty() {
@@ -64,6 +88,7 @@ impl<F: Fleet> Steward<'_, F> {
             repairs.status.bytes_to_copy += spares.iter().map(|spare| spare.bytes).sum::<u64>();
             due.push(((safety, is_short), spares));
         }
+        *rest = (in_order == files).then(|| Rest { until: now + REST_FOR_A_FILE * files, workers });
         let by_danger = due.into_iter().into_group_map().into_iter().sorted_by_key(|(danger, _)| danger.0);
         let urgent = by_danger.filter(|&((safety, is_short), _)| repairs.can_wait_for(safety, is_short));
         urgent.flat_map(|(_, spares)| spares).flatten().collect()

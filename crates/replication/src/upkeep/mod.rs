@@ -47,6 +47,7 @@ use ballpark_storage::SegmentId;
 use ballpark_transport::Router;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::time::sleep;
 
 use self::leader::Handicap;
@@ -140,11 +141,12 @@ pub struct Steward<'a, F> {
     busy: Mutex<HashSet<SegmentId>>,
     /// In one round. It is halved when a disk had less room than it seemed, as when hosts share it, and doubled when not.
     most_merges: Mutex<usize>,
+    rest: Mutex<Option<departed::Rest>>,
 }
 
 impl<'a, F: Fleet> Steward<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, options: UpkeepOptions) -> Self {
-        let (survey, unmergeable, busy) = Default::default();
+        let (survey, unmergeable, busy, rest) = Default::default();
         Self {
             fleet,
             uncommitted,
@@ -153,6 +155,7 @@ impl<'a, F: Fleet> Steward<'a, F> {
             survey,
             unmergeable,
             busy,
+            rest,
             most_merges: Mutex::new(usize::MAX),
         }
     }
@@ -176,7 +179,7 @@ impl Replication {
             steward.survey().await;
             let status = self.upkeep.status.lock().clone().unwrap_or_default();
             let mut repairs = steward.plan_repairs(&status);
-            let spares = steward.plan_spares(&mut repairs);
+            let spares = in_place(|| steward.plan_spares(&mut repairs));
             *self.upkeep.status.lock() =
                 Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
             // One pass sends a second's worth.
@@ -208,6 +211,14 @@ impl Replication {
             other_duties(&is_lost),
             repeat("sweeping", (grace / 4).max(TICK), sweep),
         );
+    }
+}
+
+/// For work that grows with the catalog. The runtime's other tasks go on meanwhile, on another thread.
+fn in_place<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(work),
+        _ => work(),
     }
 }
 

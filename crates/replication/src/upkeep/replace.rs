@@ -3,7 +3,7 @@
 //! The catalog takes new segments only for the very versions of the old ones that it has. Building again whenever one has
 //! lost a row would never end under a steady feed. So the builders say where the *late* deletions lie in the new
 //! segments, and those enter the catalog with a mask. Only that last step, of some milliseconds, races with the writers.
-//! If it keeps losing, it claims the table for that long, as a writer does.
+//! If it loses, it claims its segments for that long, as a writer does.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,7 +16,6 @@ use itertools::Itertools;
 
 use super::Steward;
 use super::zones::require_as_many_zones;
-use crate::claims::Stake;
 use crate::copies::Fleet;
 use crate::ingest::{Delivery, FindLateDeletions};
 
@@ -40,12 +39,15 @@ impl<F: Fleet> Steward<'_, F> {
             Ok::<_, Error>((confirmed.version, added))
         };
         let (mut begun, mut added) = confirm().await?;
-        let (mut claimant, mut refusal) = (self.claimant.map(|claimant| claimant(table.id)), None);
+        let (mut claimant, mut refusal) =
+            (self.claimant.map(|claimant| claimant(table.id).of_compaction()), None);
         for _ in 0..ATTEMPTS {
             if let Some(claimant) = &mut claimant {
-                claimant.set_stake(Stake::segments(inputs.iter().map(|input| input.info.id)));
+                let segments = inputs.iter().map(|input| input.info.id).collect();
+                claimant.set_rows(DeletedRows::default(), segments, since);
+                claimant.set_new_segments(added.iter().map(|placed| &placed.info));
                 claimant.begin_attempt().await;
-                claimant.give_way_to_older().await;
+                claimant.take_turn().await;
             }
             let now = self.fleet.latest().await?;
             let changed = self.changed(inputs, (table, since), &now)?;
@@ -137,7 +139,7 @@ impl<F: Fleet> Steward<'_, F> {
             delivery.by_builder(|input| changed.contains_key(input)).into_iter().map(ask).collect_vec();
         let mut late = DeletedRows::default();
         for found in try_join_all(asked).await? {
-            found.iter().for_each(|(segment, rows)| late.add(segment, rows.iter().copied()));
+            found.iter().for_each(|(segment, rows)| late.add(segment, rows));
         }
         Ok(late)
     }

@@ -33,6 +33,8 @@ use super::keys::{KeyNumbers, Keys, Whereabouts};
 const SOUGHT_TOGETHER: usize = 32;
 /// So few rows are listed even if they are most of their segment.
 const ALWAYS_LISTED: u64 = 4096;
+/// Besides its value. [`afford`](ballpark_memory::afford) allows for a few copies of both.
+const MEMORY_FOR_A_KEY: usize = 16;
 
 /// The rows that a search is for. Each must pass every test.
 #[derive(Clone, Serialize, Deserialize)]
@@ -126,6 +128,10 @@ impl Sieve {
         let (mut whereabouts, mut key_filter, mut key_numbers) = (None, None, None);
         if let Some(keys) = &wanted.keys {
             let values = keys.values()?;
+            ballpark_memory::begin_work();
+            ballpark_memory::afford(
+                values.iter().map(shown_bytes).sum::<usize>() + values[0].len() * MEMORY_FOR_A_KEY,
+            )?;
             if keys.are_sought_by_position() {
                 whereabouts = Some(Whereabouts::of(keys, &values));
             } else {
@@ -142,7 +148,7 @@ impl Sieve {
     fn candidates(&self, segment: &Segment) -> Result<Vec<Range<u32>>> {
         let info = segment.info();
         if let Some(places) = &self.wanted.places {
-            return Ok(places.of(segment.file_id()).iter().map(|&row| row..row + 1).collect());
+            return Ok(places.of(segment.file_id()).iter().map(|row| row..row + 1).collect());
         }
         match &self.whereabouts {
             Some(whereabouts) => segment.rows_of_each(&whereabouts.within(info).collect_vec()),

@@ -67,6 +67,13 @@ impl Whereabouts {
         }
     }
 
+    /// The least and the greatest key in each column of stored integers.
+    pub fn bounds(&self) -> impl Iterator<Item = (usize, (i64, i64))> {
+        self.integers
+            .iter()
+            .filter_map(|(column, keys)| Some((*column, keys.iter().copied().minmax().into_option()?)))
+    }
+
     /// The positions of the keys that a segment's partition and ranges allow, ascending.
     pub fn within(&self, segment: &SegmentInfo) -> impl Iterator<Item = Position> {
         let ranges = self.integers.iter().map(|(column, keys)| (segment.columns.of(*column).range, keys));

@@ -10,8 +10,8 @@
 //! ```
 //!
 //! So a change takes effect at one instant, on exactly the rows that the table has then. Nobody holds a lock. A writer that is
-//! overtaken by one to other rows pays for a look at what that one wrote, and keeps its files. Writers to the same rows
-//! take [turns](ballpark_replication::claims), the oldest first.
+//! overtaken by one to other rows pays for a look at what that one wrote, and keeps its files. Those that could overtake
+//! its next attempt then [wait for it](ballpark_replication::claims).
 //!
 //! - `search`, `find`, `keys`: finding rows, on the coordinator and on a worker.
 //! - `revisions`, `passed_over`: what an undo needs of a writer.
@@ -31,7 +31,7 @@ use ballpark_catalog::{Alteration, Change, Deletion, History, Publication, Snaps
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::Cancellation;
 use ballpark_replication::Replication;
-use ballpark_replication::claims::{Claimant, Stake};
+use ballpark_replication::claims::{Claimant, Minds};
 use ballpark_replication::ingest::{Delivery, Identity, Loaded};
 use ballpark_storage::{DeletedRows, SegmentId};
 use futures::stream::BoxStream;
@@ -47,6 +47,7 @@ pub(crate) use self::search::{Found, Search};
 use crate::Writes;
 use crate::access::{Quota, Writer};
 use crate::commit::{Commit, Landed};
+use crate::keys::KeyCheck;
 use crate::transaction::{Draft, DraftCommit};
 
 /// Copies that were made or confirmed so lately are not confirmed again.
@@ -121,6 +122,10 @@ pub struct Amendment<'a> {
     table: Arc<Table>,
     terms: Terms,
     claimant: Claimant<'a>,
+    /// That of the last basis.
+    version: u64,
+    /// Of the keys that its publication brings.
+    keys: Option<KeyCheck<'a>>,
     delivery: Delivery<'a, Replication>,
     /// Present if there is a writer.
     draft: Option<DraftCommit<'a>>,
@@ -153,6 +158,8 @@ impl<'a> Amendment<'a> {
             draft: terms.writer.as_ref().map(|it| DraftCommit::of(writes, &it.caller).without_claims()),
             terms,
             claimant: writes.claimant(table.id),
+            version,
+            keys: None,
             delivery: writes.delivery(table.definition()),
             confirmed: Some((version, Instant::now())),
             deleted,
@@ -164,6 +171,19 @@ impl<'a> Amendment<'a> {
             passed_over: None,
             companion: Vec::new(),
         }
+    }
+
+    /// Each attempt brings this check of its publication's keys up to date.
+    pub fn checking(self, keys: Option<KeyCheck<'a>>) -> Self {
+        Self { keys: keys.filter(KeyCheck::has_keys), ..self }
+    }
+
+    /// Says which changes to other rows than its own can overtake it.
+    pub fn mind(&mut self, minds: Minds) {
+        // The catalog takes new keys only if their table has had no write since they were checked.
+        let brings_keys =
+            self.keys.is_some() || self.draft.as_ref().is_some_and(|it| it.brings_keys_to(&self.table));
+        self.claimant.set_minds(if brings_keys { Minds::Everything } else { minds });
     }
 
     /// For rows that workers build from segments. They enter with the rest.
@@ -179,6 +199,7 @@ impl<'a> Amendment<'a> {
         let snapshot = self.terms.own_view(&self.table.name, history.latest())?;
         let table = same_table(&self.table, &snapshot)?.clone();
         self.writes.require_hosts(&snapshot)?;
+        self.version = snapshot.version;
         let is_repeat = self.id().is_some_and(|id| history.receipt(&table.name, id).is_some());
         Ok(Basis { history, snapshot, table, is_repeat })
     }
@@ -194,11 +215,25 @@ impl<'a> Amendment<'a> {
         self.deleted = rows;
     }
 
+    /// The same for rows that were found at an earlier version, and may have moved since.
+    pub fn delete_as_of(&mut self, rows: DeletedRows, version: u64) {
+        self.claimant.set_rows(rows.clone(), BTreeSet::new(), version);
+        self.delete(rows);
+    }
+
     /// Waits for the older writers that have claimed any of its rows. If it returns true, those have most likely changed
     /// the rows, so it saves work to begin another attempt.
     pub async fn give_way(&mut self) -> bool {
-        self.claimant.set_stake(Stake::of(&self.deleted, &self.dropped));
-        self.claimant.give_way_to_older().await
+        self.update_stake();
+        self.claimant.give_way().await
+    }
+
+    fn update_stake(&mut self) {
+        self.claimant.set_rows(self.deleted.clone(), self.dropped.clone(), self.version);
+        let (placed, known) = (self.delivery.placed(), self.writes.catalog.known());
+        let staged = self.terms.publication.as_ref().and_then(|it| known.tables.get(&it.staging));
+        let staged = staged.into_iter().flat_map(|table| table.segments.iter()).map(|stored| &stored.info);
+        self.claimant.set_new_segments(placed.iter().map(|placed| &placed.info).chain(staged));
     }
 
     /// Builds these rows, in the place of any that were inserted before. The masks are delivered meanwhile.
@@ -213,14 +248,12 @@ impl<'a> Amendment<'a> {
     /// A segment that loses all the rows that it has left needs no mask.
     fn is_emptied(&self, segment: SegmentId, table: &Table) -> bool {
         let left = table.segments.get(segment).map(|stored| stored.live_rows());
-        left == Some(self.deleted.of(segment).len() as u64) && self.masked.lock().of(segment).is_empty()
+        left == Some(self.deleted.of(segment).len()) && self.masked.lock().of(segment).is_empty()
     }
 
     async fn deliver_masks(&self, table: &Table) -> Result<()> {
-        let mut wanted = DeletedRows::default();
-        for (segment, rows) in self.deleted.iter().filter(|(segment, _)| !self.is_emptied(*segment, table)) {
-            wanted.add(segment, rows.iter().copied());
-        }
+        let wanted =
+            self.deleted.only(self.deleted.segments().filter(|&segment| !self.is_emptied(segment, table)));
         if wanted != *self.masked.lock() || wanted.is_empty() {
             // If this is cut short, nothing must pass for delivered.
             *self.masked.lock() = DeletedRows::default();
@@ -266,8 +299,10 @@ impl<'a> Amendment<'a> {
             self.leave_in(&draft, &basis.table, &basis.snapshot.after(&write)).await?;
             return Ok(Some(Loaded::new(self.rows, basis.snapshot.version)));
         }
-        self.give_way().await;
+        self.update_stake();
         let change = self.with_other_parts(write, pass_over).await?;
+        let turns = self.writes.turns_of_loads(&change, Some(self.table.id)).await;
+        self.claimant.take_turn().await;
         let cancellation = self.terms.cancellation.clone();
         let rule = |history: &History| {
             let now = &self.terms.own_view(&self.table.name, history.latest())?;
@@ -280,6 +315,7 @@ impl<'a> Amendment<'a> {
             (!may_miss_rows && !misses_files && is_current(now, table)).then_some(()).ok_or_else(conflict)
         };
         let (outcome, was_in_doubt) = self.offer(&self.commit(&cancellation), &change, &rule).await;
+        drop(turns);
         match outcome {
             Ok(landed) => {
                 self.claimant.end_claim();
@@ -290,10 +326,11 @@ impl<'a> Amendment<'a> {
             Err(_) if self.has_receipt() => self.earlier(!was_in_doubt).await.map(Some),
             Err(error)
                 if OVERTAKEN.contains(&error.code)
+                    || error.code == Code::KeysUnchecked && self.keys.is_some()
                     || self.draft.as_ref().is_some_and(|draft| draft.was_outdated(&error)) =>
             {
                 self.terms.cancellation.abort_commit();
-                self.confirmed.take_if(|_| error.code != Code::Conflict);
+                self.confirmed.take_if(|_| ![Code::Conflict, Code::KeysUnchecked].contains(&error.code));
                 self.claimant.has_lost(error).map(|()| None)
             }
             Err(error) => Err(error),
@@ -377,6 +414,9 @@ impl<'a> Amendment<'a> {
             };
             self.terms.publication = Some(self.delivery.patiently(confirm).await?);
         }
+        if let Some((keys, publication)) = self.keys.as_mut().zip(self.terms.publication.as_mut()) {
+            publication.keys_checked_at = keys.compare().await?;
+        }
         let begun = match self.confirmed.filter(|(_, at)| at.elapsed() < CONFIRMED_FOR) {
             Some((version, _)) => version,
             None => {
@@ -384,7 +424,7 @@ impl<'a> Amendment<'a> {
                 self.confirmed.insert((version, Instant::now())).0
             }
         };
-        let deleted = || self.deleted.iter().map(|(segment, _)| segment);
+        let deleted = || self.deleted.segments();
         let emptied = deleted().filter(|&segment| self.is_emptied(segment, table));
         let dropped: BTreeSet<_> = self.dropped.iter().copied().chain(emptied).collect();
         let touched: HashSet<_> = dropped.iter().copied().chain(deleted()).collect();

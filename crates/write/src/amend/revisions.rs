@@ -19,16 +19,20 @@ pub(crate) fn counted_from(revision: &Revision) -> Option<i64> {
 
 /// Whether the table has had a load that replaces rows, or an expiry, that may yet be undone.
 pub(crate) fn may_get_rows_back(history: &History, table: &Table) -> bool {
-    let (_, revisions) = history.revisions(table.id);
-    standing(&revisions)
-        .iter()
-        .any(|it| it.load_id.is_some() && it.rewrite.is_some() || counted_from(it).is_some())
+    let took_rows =
+        |it: &Arc<Revision>| it.load_id.is_some() && it.rewrite.is_some() || counted_from(it).is_some();
+    // A feed makes the history long, and seldom has an undo.
+    match history.revisions_after(table.id, 0).find(|it| took_rows(it) || it.undone_load.is_some()) {
+        Some(newest) if newest.undone_load.is_some() => {
+            standing(&history.revisions(table.id).1).iter().any(took_rows)
+        }
+        newest => newest.is_some(),
+    }
 }
 
 /// Whether rows may have come back to the table after this version.
 pub(crate) fn has_had_an_undo(history: &History, table: &Table, since: u64) -> bool {
-    let (_, revisions) = history.revisions(table.id);
-    revisions.iter().any(|it| it.version > since && it.undone_load.is_some())
+    history.revisions_after(table.id, since).any(|it| it.undone_load.is_some())
 }
 
 /// Leaves out each load that one of these has undone, and that undo too.

@@ -13,6 +13,7 @@ use ballpark_catalog::{Located, SegmentSpec, Snapshot, Stored, Table, Worker};
 use ballpark_error::{Code, Error, Result};
 use ballpark_exact::Condition;
 use ballpark_plan::{CorrectionPlan, Rewrite};
+use ballpark_replication::claims::Minds;
 use ballpark_replication::copies::Fleet;
 use ballpark_replication::ingest::{Delivery, Pace, from_ipc};
 use ballpark_storage::{DeletedRows, SegmentId, SegmentInfo};
@@ -33,7 +34,7 @@ pub struct Found {
     /// The segment as it was last examined.
     pub stored: Arc<Stored>,
     pub count: u64,
-    /// Only a search by a condition ever has less than [`Detail::Values`].
+    /// A search by keys never has less than [`Detail::Values`].
     pub detail: Detail,
     pub rows: Vec<u32>,
     /// For each row of a search by keys, which of them it has.
@@ -66,9 +67,14 @@ impl Search {
         Self::new(Wanted { keys, values: Values::Columns(wanted_columns), ..every_row(table) }, None)
     }
 
-    /// For those of these rows that are still there.
-    pub fn by_places(table: &Table, places: DeletedRows) -> Result<Self> {
-        Self::new(Wanted { places: Some(places), ..every_row(table) }, None)
+    /// For how many of these rows are still there. This state of the table has them all.
+    pub fn by_places(table: &Arc<Table>, places: DeletedRows) -> Result<Self> {
+        let stored = places.iter().filter_map(|(id, rows)| Some((table.segments.get(id)?, rows.len())));
+        let found = stored
+            .map(|(stored, count)| (stored.info.id, Found { count, ..Found::all_of(stored) }))
+            .collect();
+        let search = Self::new(Wanted { places: Some(places), ..every_row(table) }, None)?.only_counting();
+        Ok(Self { examined: Some(table.clone()), found, ..search })
     }
 
     /// For the rows of a DELETE or an UPDATE. It tells what they become.
@@ -114,6 +120,15 @@ impl Search {
 
     pub fn found(&self) -> &BTreeMap<SegmentId, Found> {
         &self.found
+    }
+
+    /// The new segments that it would have to examine.
+    pub fn minds(&self) -> Minds {
+        let ranges = self.wanted.conditions.iter().filter_map(|condition| match *condition {
+            Condition::Between { column, low, high } => Some((column, (low, high))),
+            _ => None,
+        });
+        Minds::Rows(ranges.chain(self.whereabouts.iter().flat_map(Whereabouts::bounds)).collect())
     }
 
     pub fn count(&self) -> u64 {
@@ -204,11 +219,15 @@ impl Search {
 
     /// Whether the statistics show that every row is wanted, and no more need be known. That makes dropping old months free.
     fn is_all_of(&self, segment: &SegmentInfo) -> bool {
-        let Wanted { keys, conditions, values, .. } = &*self.wanted;
+        let Wanted { keys, places, conditions, values, .. } = &*self.wanted;
         let holds = |condition: &Condition| matches!(*condition, Condition::Between { column, low, high } if segment.lies_between(column, low, high));
         let wants_no_values =
             matches!(values, Values::Columns(_)) || self.room.is_some_and(|it| it.rows == 0);
-        self.room.is_some() && wants_no_values && keys.is_none() && conditions.iter().all(holds)
+        self.room.is_some()
+            && wants_no_values
+            && keys.is_none()
+            && places.is_none()
+            && conditions.iter().all(holds)
     }
 
     /// Asks one holder of each segment, and the next if that fails.
@@ -304,7 +323,13 @@ impl Search {
         let holders = |it| Located::file_of(as_listed(it, snapshot), snapshot).holders;
         let segments = share.iter().map(|&it| (SegmentSpec::of(it), holders(it))).collect();
         let mask_files = Located::masks_of(share.iter().map(|it| it.as_ref()), snapshot);
-        let request = FindRows { wanted: self.wanted.clone(), segments, mask_files, room };
+        let own_places = |all: &DeletedRows| Wanted {
+            places: Some(all.only(share.iter().map(|it| it.info.id))),
+            ..Wanted::clone(&self.wanted)
+        };
+        let wanted =
+            self.wanted.places.as_ref().map_or_else(|| self.wanted.clone(), |all| own_places(all).into());
+        let request = FindRows { wanted, segments, mask_files, room };
         Found::each_in(fleet.call(worker, &request).await?, share)
     }
 

@@ -42,11 +42,14 @@ pub use self::retention::NewestDays;
 use self::rewriting::rewrite_segments;
 use crate::Writes;
 use crate::amend::{Amendment, Basis, Detail, Search, Terms, may_get_rows_back, same_table};
+use crate::keys::KeyCheck;
 
 /// What else the same change does.
 #[derive(Default)]
-pub struct Besides {
+pub struct Besides<'a> {
     pub terms: Terms,
+    /// Of the rows that the terms publish.
+    pub keys: Option<KeyCheck<'a>>,
     /// What a retention went by. The rows are deleted only if that still holds.
     pub expired: Option<retention::Grounds>,
     /// Whether the client that asked is in reach. Nothing is examined or built while it is not.
@@ -56,8 +59,8 @@ pub struct Besides {
 pub type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// Returns how many rows matched, once the change is as safe as an acknowledged load.
-pub async fn correct(writes: &Writes, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
-    let Besides { mut terms, expired, has_client } = besides;
+pub async fn correct<'a>(writes: &'a Writes, plan: &'a CorrectionPlan, besides: Besides<'a>) -> Result<u64> {
+    let Besides { mut terms, keys, expired, has_client } = besides;
     terms.forgets_files |= plan.forgets_files;
     // A TRUNCATE or a whole replacement begins the table afresh. A DELETE of all its rows does not.
     terms.drops_tombstones = terms.forgets_files;
@@ -67,7 +70,7 @@ pub async fn correct(writes: &Writes, plan: &CorrectionPlan, besides: Besides) -
     let projections = projections.filter_map(|(name, it)| Some((name, plan.for_projection(it)?)));
     let mut correcting = Correcting {
         rewrite: &plan.rewrite,
-        amendment: Amendment::new(writes, &plan.table, terms),
+        amendment: Amendment::new(writes, &plan.table, terms).checking(keys),
         search: Search::by_condition(plan)?,
         is_built: false,
         projections: projections
@@ -75,6 +78,7 @@ pub async fn correct(writes: &Writes, plan: &CorrectionPlan, besides: Besides) -
             .collect::<Result<_>>()?,
         expired,
     };
+    correcting.amendment.mind(correcting.search.minds());
     let outcome = correcting.run(has_client).await;
     correcting.amendment.clear_away().await;
     outcome

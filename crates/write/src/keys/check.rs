@@ -10,7 +10,7 @@ use ballpark_catalog::{Change, Definition, History, NO_TABLE, Snapshot, Stored, 
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::Cancellation;
 use ballpark_replication::Replication;
-use ballpark_replication::claims::Claimant;
+use ballpark_replication::claims::{Claimant, Minds};
 use ballpark_replication::ingest::Delivery;
 use ballpark_scheduler::pool::blocking;
 use ballpark_sql::quoted;
@@ -21,7 +21,7 @@ use super::values::FewKeys;
 use super::violations::{key_taken, key_twice, null_key};
 use crate::Writes;
 use crate::access::Writer;
-use crate::amend::{Search, same_table};
+use crate::amend::{Search, has_had_an_undo, same_table};
 use crate::load::Replaced;
 use crate::transaction::DraftCommit;
 
@@ -75,7 +75,8 @@ impl<'a> KeyCheck<'a> {
             return Self::of_load(writes, table, load_id, &writes.catalog.known().stored(&delivery.placed()))
                 .await;
         };
-        let (new, few) = (Some(table_of(table, Vec::new())), Some((keys, None)));
+        let new = Some(table_of(table, writes.catalog.known().stored(&delivery.placed())));
+        let few = Some((keys, None));
         Ok(Self {
             writes,
             new,
@@ -112,13 +113,17 @@ impl<'a> KeyCheck<'a> {
         }
     }
 
+    pub fn has_keys(&self) -> bool {
+        self.new.is_some()
+    }
+
     /// The keys of the rows that the load replaces are free.
-    pub fn replacing(self, replacing: Option<Replaced>) -> Self {
+    pub(crate) fn replacing(self, replacing: Option<Replaced>) -> Self {
         Self { replacing, ..self }
     }
 
     /// Fails if the table has one of the keys. Returns the mark for the load to name. It is called again only when the load has
-    /// been overtaken, and one that keeps being overtaken claims its turn.
+    /// been overtaken, and then claims its turn.
     pub async fn catch_up(&mut self) -> Result<Option<u64>> {
         let Some(new) = &self.new else { return Ok(None) };
         if let Some(claimant) = &mut self.claimant {
@@ -126,13 +131,23 @@ impl<'a> KeyCheck<'a> {
         }
         let table_id = self.writes.catalog.known().tables.get(&new.name).map_or(NO_TABLE, |table| table.id);
         let claimant = self.claimant.get_or_insert_with(|| self.writes.claimant(table_id));
-        claimant.give_way_to_older().await;
+        claimant.set_minds(Minds::Writes);
+        claimant.set_new_segments(new.segments.iter().map(|stored| &stored.info));
         claimant.begin_attempt().await;
-        let mark = self.compare().await?;
-        if let Some(claimant) = &mut self.claimant {
-            claimant.give_way_to_older().await;
+        loop {
+            let mark = self.compare().await?;
+            // Whoever it has had to wait for has changed the table.
+            if let Some(claimant) = &mut self.claimant
+                && claimant.take_turn().await
+            {
+                continue;
+            }
+            return Ok(mark);
         }
-        Ok(mark)
+    }
+
+    pub fn give_up_turn(&mut self) {
+        self.claimant = None;
     }
 
     /// The same, with no claim.
@@ -167,9 +182,7 @@ struct Compared {
 impl Compared {
     /// The part of the latest table that has not been looked at, which from now on counts as if it had.
     fn rest_of(&mut self, table: &Table, history: &History) -> Table {
-        let (oldest, revisions) = history.revisions(table.id);
-        let has_undo = revisions.iter().any(|it| it.version > self.version && it.undone_load.is_some());
-        if has_undo || oldest.version > self.version {
+        if history.oldest() > self.version || has_had_an_undo(history, table, self.version) {
             self.segments.clear();
         }
         self.version = history.latest().version;
@@ -195,6 +208,7 @@ pub(crate) async fn set_primary_key(
     };
     let mut draft = DraftCommit::of(writes, &writer.caller).without_claims();
     let mut claimant = writes.claimant(planned.id);
+    claimant.set_minds(Minds::Writes);
     loop {
         claimant.begin_attempt().await;
         writes.catalog.latest().await?;
@@ -219,6 +233,7 @@ pub(crate) async fn set_primary_key(
             }
             outcome => {
                 let landed = outcome?;
+                claimant.end_claim();
                 draft.mark_committed();
                 return landed.acknowledge().await.map(drop);
             }

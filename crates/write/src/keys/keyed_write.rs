@@ -81,12 +81,14 @@ impl<'a> KeyedWrite<'a> {
         let key = primary_key(&table.schema);
         let keys = rows.project(&key)?;
         let search = Search::by_keys(table, key, &keys, wanted.clone())?;
+        let mut amendment = Amendment::new(writes, table, terms);
+        amendment.mind(search.minds());
         Ok(Self {
             found: Found { table, search, tombstones },
             keys,
             wanted,
             decide,
-            amendment: Amendment::new(writes, table, terms),
+            amendment,
             inserted: RecordBatch::new_empty(rows.schema()),
         })
     }

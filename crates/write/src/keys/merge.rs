@@ -10,10 +10,12 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::Int64Type;
-use ballpark_catalog::{Snapshot, Table};
+use ballpark_catalog::{Privilege, Snapshot, Table};
 use ballpark_error::{Error, Result};
 use ballpark_exact::checked_pieces;
+use ballpark_memory::{afford, rows_within};
 use ballpark_plan::{MergeKind, MergePlan};
+use ballpark_replication::claims::Minds;
 use ballpark_storage::{DeletedRows, convert, primary_key};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
@@ -40,24 +42,31 @@ impl Merge {
         let (table, definition) = (&plan.table, plan.table.definition());
         let segments: HashMap<_, _> =
             table.segments.iter().map(|it| (it.info.id.low_bits(), it.info.id)).collect();
-        let (mut matched, mut keys) = (Vec::new(), Vec::new());
+        let (mut deleted, mut matches, mut keys) = (DeletedRows::default(), 0, Vec::new());
+        ballpark_memory::begin_work();
         for piece in checked_pieces(changes.clone(), ROWS_AT_ONCE) {
             let piece = piece?;
             let [segment, row] = [0, 1].map(|at| piece.column(at).as_primitive::<Int64Type>());
-            for (segment, row) in segment.iter().zip(row).filter_map(|(segment, row)| segment.zip(row)) {
-                matched.push((
+            let place = |(segment, row): (i64, i64)| {
+                Ok::<_, Error>((
                     *segments.get(&segment).ok_or_else(|| Error::bug("a row is of no segment"))?,
                     row as u32,
-                ));
-            }
+                ))
+            };
+            let matched = segment.iter().zip(row).filter_map(|(segment, row)| segment.zip(row));
+            let matched: Vec<_> = matched.map(place).try_collect()?;
+            afford(matched.len() * size_of::<u16>())?;
+            matches += matched.len();
+            deleted.extend(matched);
             if plan.brings_keys {
                 keys.push(keys_of(&stored_rows(&piece, table)?, &definition)?);
+                afford(keys.last().map_or(0, memory_for_keys))?;
             }
         }
-        let (matches, deleted) = (matched.len(), DeletedRows::from_iter(matched));
         if deleted.len() != matches && plan.kind != MergeKind::Delete {
             return Err(matched_twice(&table.name));
         }
+        afford(keys.iter().map(memory_for_keys).sum())?;
         let keys = keys.first().map(|first| concat_batches(&first.schema(), &keys)).transpose()?;
         keys.iter().try_for_each(|keys| require_distinct(keys, &table.name))?;
         Ok(Self { inserted: (changes.num_rows() - matches) as u64, plan, changes, deleted, keys })
@@ -74,6 +83,18 @@ impl Merge {
 
     /// Returns how many rows it has changed, or `None` if the statement must be run again. Its query has read version `read_at`.
     pub async fn commit(&self, amendment: &mut Amendment<'_>, read_at: u64) -> Result<Option<u64>> {
+        amendment.delete_as_of(self.deleted.clone(), read_at);
+        let landed = self.offer(amendment, read_at).await?;
+        // The next attempt may insert rows, though this one has not.
+        if primary_key(&self.plan.table.schema).is_empty()
+            && self.plan.privileges.contains(&Privilege::Insert)
+        {
+            amendment.mind(Minds::Writes);
+        }
+        Ok(landed)
+    }
+
+    async fn offer(&self, amendment: &mut Amendment<'_>, read_at: u64) -> Result<Option<u64>> {
         let (table, key) = (&self.plan.table, primary_key(&self.plan.table.schema));
         let mut rows = Search::by_places(table, self.deleted.clone())?;
         let mut rivals = self
@@ -81,8 +102,13 @@ impl Merge {
             .as_ref()
             .map(|keys| Search::by_keys(table, key.clone(), keys, Vec::new()))
             .transpose()?;
-        let may_land_on =
-            |now: &Table| !key.is_empty() || self.inserted == 0 || now.last_loads[0] == table.last_loads[0];
+        let minds_any_write = key.is_empty() && self.inserted > 0;
+        let may_land_on = |now: &Table| !minds_any_write || now.last_loads[0] == table.last_loads[0];
+        amendment.mind(if minds_any_write {
+            Minds::Writes
+        } else {
+            rivals.as_ref().map_or(Minds::Nothing, Search::minds)
+        });
         let mut is_built = false;
         loop {
             let basis = amendment.basis().await?;
@@ -119,8 +145,7 @@ impl Merge {
         let mut is_overtaken = false;
         for (&segment, found) in rivals.found() {
             let leaving = self.deleted.of(segment);
-            let staying =
-                found.rows.iter().zip(&found.keys).find(|(row, _)| leaving.binary_search(row).is_err());
+            let staying = found.rows.iter().zip(&found.keys).find(|(row, _)| !leaving.contains(**row));
             match staying.zip(self.keys.as_ref()) {
                 Some(((_, &key), keys)) if self.plan.table.segments.get(segment).is_some() => {
                     return Err(key_taken(&self.plan.table.name, keys, key as usize));
@@ -132,7 +157,6 @@ impl Merge {
     }
 
     async fn build(&self, amendment: &mut Amendment<'_>, basis: &Basis) -> Result<()> {
-        amendment.delete(self.deleted.clone());
         amendment.rows = self.rows();
         let stores_any = self.changes.num_columns() > MergePlan::LEADING_COLUMNS;
         let pieces = checked_pieces(self.changes.clone(), ROWS_AT_ONCE).take_while(|_| stores_any);
@@ -140,6 +164,11 @@ impl Merge {
             .insert(stream::iter(pieces).map(|piece| stored_rows(&piece?, &self.plan.table)).boxed(), basis)
             .await
     }
+}
+
+/// They are put together, numbered to find any that comes twice, and arranged for the search.
+fn memory_for_keys(keys: &RecordBatch) -> usize {
+    rows_within(keys.columns(), usize::MAX).1 + keys.num_rows() * size_of::<u64>()
 }
 
 /// The rows that some changes store, in the table's columns.

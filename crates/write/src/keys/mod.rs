@@ -22,8 +22,8 @@ mod upsert;
 mod values;
 mod violations;
 
-pub use self::check::require_unique;
-pub(crate) use self::check::{KeyCheck, set_primary_key};
+pub(crate) use self::check::set_primary_key;
+pub use self::check::{KeyCheck, require_unique};
 pub use self::feed::Upsert;
 pub(crate) use self::feed::{Changes, require_room};
 pub use self::merge::Merge;

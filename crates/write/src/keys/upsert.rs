@@ -99,6 +99,7 @@ pub async fn upsert_as_read(
     let (proposed, table, key) = (Proposed::new(plan, rows)?, &plan.table, primary_key(&plan.table.schema));
     let (keys, wanted) = (proposed.rows.project(&key)?, proposed.wanted());
     let mut search = Search::by_keys(table, key, &keys, wanted.clone())?;
+    amendment.mind(search.minds());
     search.look(table, &amendment.delivery().fleet().catalog.known(), amendment.delivery()).await?;
     let existing = Existing::found_by(&search, keys.num_rows(), table, &wanted)?;
     let mut unbuilt = Some(proposed.decide(&existing)?);

@@ -175,6 +175,8 @@ impl Writes {
             let maker = request.writer.as_ref().filter(|_| table_id.is_none_or(|id| id == NO_TABLE));
             let owner =
                 maker.filter(|_| request.staging.is_none()).and_then(|it| it.as_owner(&table.name, NO_TABLE));
+            // It may have to wait for a long writer of its table, and loads of other tables must not.
+            drop(turn);
             let landed = loop {
                 let identity = &Identity { keys_checked_at: keys.catch_up().await?, ..identity.clone() };
                 let (delivery, refreshes, owner) = (&delivery, &carried.refreshes, &owner);

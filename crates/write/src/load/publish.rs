@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use ballpark_catalog::{
-    Alteration, Change, Definition, HolderChange, NO_TABLE, Placed, Privilege, Publication, Snapshot,
+    Alteration, Change, Definition, HolderChange, NO_TABLE, Placed, Privilege, Publication, Snapshot, Table,
     staging_name,
 };
 use ballpark_error::{Code, Error, Result};
@@ -145,29 +145,29 @@ impl Writes {
                 true => self.widening(&publication.table, Some(writer)).await,
                 false => Ok((publication.table.clone(), None)),
             };
-            let (mut wanted, mut alteration) = fitted().await?;
-            // The keys are among the columns that the table has already.
-            let keyed = alteration.as_ref().map_or(&wanted, |it| &it.table);
-            let mut keys =
-                KeyCheck::of_load(self, keyed, &load_id, &staged).await?.replacing(replaced.clone());
             loop {
-                let keys_checked_at = keys.catch_up().await?;
-                let publication =
-                    Publication { table: wanted.clone(), keys_checked_at, ..publication.clone() };
+                let (wanted, alteration) = fitted().await?;
+                // The keys are among the columns that the table has already.
+                let keyed = alteration.as_ref().map_or(&wanted, |it| &it.table);
+                let keys =
+                    KeyCheck::of_load(self, keyed, &load_id, &staged).await?.replacing(replaced.clone());
+                let before = self.catalog.known().tables.get(table).cloned();
+                let publication = Publication { table: wanted, ..publication.clone() };
                 let ending = Ending { publication, alteration: alteration.clone(), writer, cancellation };
                 let outcome = match &replaced {
-                    Some(replaced) => self.replace(ending, replaced).await,
-                    None => self.append_staged(&ending).await,
+                    Some(replaced) => self.replace(ending, replaced, keys).await,
+                    None => self.append_staged(&ending, &mut { keys }).await,
                 };
-                match outcome {
-                    Err(error) if error.code == Code::KeysUnchecked => {}
-                    Err(error)
-                        if !error.is_transient()
-                            && alteration.as_ref().is_some_and(|it| self.was_forestalled(it)) =>
-                    {
-                        (wanted, alteration) = fitted().await?
+                // It goes on as if it had come just after the columns that were added meanwhile.
+                let is_outgrown = |error: &Error| match &alteration {
+                    Some(alteration) => !error.is_transient() && self.was_forestalled(alteration),
+                    None => {
+                        error.code == Code::TableChanged
+                            && before.as_ref().is_some_and(|it| self.has_grown(it))
                     }
-                    outcome => break outcome,
+                };
+                if !outcome.as_ref().is_err_and(is_outgrown) {
+                    break outcome;
                 }
                 cancellation.abort_commit();
             }
@@ -197,27 +197,44 @@ impl Writes {
     }
 
     /// Returns whether it was this call that put the rows in.
-    async fn append_staged(&self, ending: &Ending<'_>) -> Result<bool> {
+    async fn append_staged(&self, ending: &Ending<'_>, keys: &mut KeyCheck<'_>) -> Result<bool> {
         let Ending { publication, alteration, writer, cancellation } = ending;
         let delivery = self.delivery(publication.table.clone());
-        let change = |snapshot: Arc<Snapshot>| async move {
-            let name = &publication.table.name;
-            let owner = writer.as_owner(name, NO_TABLE).filter(|_| !snapshot.tables.contains_key(name));
-            let alter = alteration.clone().map(|it| Change::Alter(it.into()));
-            let publish = Change::Publish(self.confirm_staged(publication, &snapshot).await?);
-            Ok(Change::together(alter.into_iter().chain([publish]).chain(owner).collect()))
-        };
         let commit = self.commit(cancellation).by([Writer::of_load(writer, &publication.table.name, &[])]);
-        // The caller acknowledges it, once its check of keys has given up its claim.
-        Ok(commit.offer_until_in(&delivery, &publication.load_id, change, always).await?.version.is_some())
+        loop {
+            let publication = &Publication { keys_checked_at: keys.catch_up().await?, ..publication.clone() };
+            let change = |snapshot: Arc<Snapshot>| async move {
+                let name = &publication.table.name;
+                let owner = writer.as_owner(name, NO_TABLE).filter(|_| !snapshot.tables.contains_key(name));
+                let alter = alteration.clone().map(|it| Change::Alter(it.into()));
+                let publish = Change::Publish(self.confirm_staged(publication, &snapshot).await?);
+                Ok(Change::together(alter.into_iter().chain([publish]).chain(owner).collect()))
+            };
+            // The caller acknowledges it, once its check of keys has given up its claim.
+            match commit.offer_until_in(&delivery, &publication.load_id, change, always).await {
+                Err(error) if error.code == Code::KeysUnchecked => cancellation.abort_commit(),
+                outcome => return Ok(outcome?.version.is_some()),
+            }
+        }
+    }
+
+    /// Whether columns have been added to it since.
+    fn has_grown(&self, table: &Table) -> bool {
+        let now = self.catalog.known().tables.get(&table.name).cloned();
+        now.is_some_and(|now| now.id == table.id && now.definition().extends(&table.definition()))
     }
 
     /// It only appends if there is no table at the very moment that it lands.
-    async fn replace(&self, mut ending: Ending<'_>, replaced: &Replaced) -> Result<bool> {
+    async fn replace(
+        &self,
+        mut ending: Ending<'_>,
+        replaced: &Replaced,
+        mut keys: KeyCheck<'_>,
+    ) -> Result<bool> {
         let name = ending.publication.table.name.clone();
         if ending.publication.table_id.is_none() {
             ending.publication.table_id = Some(NO_TABLE);
-            match self.append_staged(&ending).await {
+            match self.append_staged(&ending, &mut keys).await {
                 Err(error) if error.code == Code::TableExists => {
                     ending.cancellation.abort_commit();
                     ending.publication.table_id =
@@ -226,6 +243,9 @@ impl Writes {
                 outcome => return outcome,
             }
         }
+        // The correction claims its own turn. A key that is taken is best found before anything is built.
+        keys.give_up_turn();
+        keys.compare().await?;
         let Ending { publication, alteration, writer, cancellation } = ending;
         let mut snapshot = self.catalog.latest().await?;
         if let Some(alteration) = &alteration {
@@ -241,7 +261,7 @@ impl Writes {
             cancellation: cancellation.clone(),
             ..Terms::default()
         };
-        correct(self, &plan, Besides { terms, ..Besides::default() }).await.map(|_| true)
+        correct(self, &plan, Besides { terms, keys: Some(keys), ..Besides::default() }).await.map(|_| true)
     }
 
     /// A staged row outside the range would be added beside the table's own version of it, which is not deleted.

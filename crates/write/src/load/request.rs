@@ -107,7 +107,14 @@ impl LoadRequest {
                 return Err(Error::user(Code::TableChanged, message));
             }
             (None, _) => self.defining()?,
-            (Some(table), None) => self.matching(self.widened(table.definition(), snapshot)?)?,
+            (Some(table), None) => {
+                let now = self.widened(table.definition(), snapshot)?;
+                // All the parts of a long load have the columns that its table had at the first.
+                let staged =
+                    self.staging.as_ref().and_then(|key| snapshot.tables.get(&staging_name(&now.name, key)));
+                let then = staged.map(|staged| Definition { name: now.name.clone(), ..staged.definition() });
+                self.matching(then.filter(|then| now.extends(then)).unwrap_or(now))?
+            }
             (Some(table), Some(former)) => self
                 .matching(former.clone())
                 .or_else(|_| self.matching(table.definition()).map(|now| renamed_from(&former, now)))?,

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Change, History, NO_TABLE, Refresh, Setting, Snapshot, on_behalf_of};
+use ballpark_catalog::{Change, History, NO_TABLE, Refresh, Setting, Snapshot, Table, on_behalf_of};
 use ballpark_error::{Code, Error, Result};
 use ballpark_node::Cancellation;
+use ballpark_storage::primary_key;
 
 use super::Draft;
 use super::lasting::Deferred;
@@ -44,6 +45,10 @@ impl<'a> DraftCommit<'a> {
     /// For a change that claims turns itself. It would wait for its own claim.
     pub fn without_claims(self) -> Self {
         Self { claims_turns: false, ..self }
+    }
+
+    pub fn brings_keys_to(&self, table: &Table) -> bool {
+        !primary_key(&table.schema).is_empty() && self.draft.names().contains(&table.name)
     }
 
     /// Whether the catalog has refused only what another attempt would work out afresh for the draft.

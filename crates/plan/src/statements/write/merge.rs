@@ -59,13 +59,22 @@ pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Option<Write>> {
         FORM,
     )?;
     let target = Target::alone_in(from, snapshot)?;
-    let clause = Clause {
-        condition: spelled(condition),
-        predicate: None,
-        privilege: Privilege::Delete,
-        values: Vec::new(),
+    let plan = |from: &[TableWithJoins], condition| {
+        let clause = Clause { condition, predicate: None, privilege: Privilege::Delete, values: Vec::new() };
+        target.plan(MergeKind::Delete, &target.beside(from), &[clause])
     };
-    target.plan(MergeKind::Delete, &target.beside(others), &[clause]).map(Some)
+    // The join says what is wrong with the statement, and can have conditions that a subquery cannot.
+    let joined = plan(others, spelled(condition))?;
+    if others.is_empty() {
+        return Ok(Some(joined));
+    }
+    let located = target.with_located();
+    let makes_sense = |part: &Expr, from: &[TableWithJoins]| {
+        let sql = format!("SELECT TRUE FROM {} WHERE {part}", target.beside(from));
+        parse::parse(&sql).and_then(|query| typed(query, &located)).is_ok()
+    };
+    let without_pairs = super::using::as_exists(others, condition.as_ref(), makes_sense);
+    Ok(Some(without_pairs.and_then(|condition| plan(&[], condition).ok()).unwrap_or(joined)))
 }
 
 /// As [`delete`].

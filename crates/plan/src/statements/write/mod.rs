@@ -10,6 +10,7 @@ mod filter;
 mod formulas;
 mod merge;
 mod rows;
+mod using;
 
 use arrow::datatypes::{FieldRef, Schema};
 use ballpark_catalog::{
