@@ -20,7 +20,7 @@ use super::lot::{FEW_SEGMENTS, Lot};
 
 /// How many segments a node remembers in lots, and as many again in lists of lots.
 const KNOWN_SEGMENTS: usize = 1 << 20;
-/// A small node remembers one for so many bytes of its memory. Each takes about a hundred.
+/// A small node remembers one for so many bytes of its memory, which then go to them for about a twentieth.
 const MEMORY_FOR_A_SEGMENT: usize = 4 << 10;
 /// However short or long those lists are, it remembers no more and no fewer than these.
 const KNOWN_LISTS: (u32, u32) = (128, 32);
@@ -115,7 +115,10 @@ impl Default for Digests {
         };
         let lists = Cache::builder().eviction_policy(EvictionPolicy::lru()).weigher(weigh);
         let lots = Cache::builder().eviction_policy(EvictionPolicy::lru());
-        let lots = lots.weigher(|_, segments: &Arc<[SegmentSpec]>| segments.len() as u32);
+        // Two columns of a map take about as much as the rest of a segment.
+        let weight =
+            |it: &SegmentSpec| 1 + it.columns.as_ref().map_or(0, |map| map.kept().count() as u32 / 2);
+        let lots = lots.weigher(move |_, segments: &Arc<[SegmentSpec]>| segments.iter().map(weight).sum());
         let differences = Cache::builder().eviction_policy(EvictionPolicy::lru());
         Self {
             lists: lists.max_capacity(known.into()).build(),
