@@ -13,11 +13,13 @@
 //! The same links carry the stages of plans that datafusion-distributed makes and runs (`stages`).
 //!
 //! Nothing here retries. Only the caller knows which other node could answer. But what callers add because a node is
-//! late is paid from one [`Budget`].
+//! late is paid from one [`Budget`], and one [`Judge`] says which nodes are slow.
 
 mod backoff;
 mod budget;
 mod credentials;
+mod examination;
+mod judge;
 mod lease;
 mod link;
 mod peers;
@@ -29,6 +31,7 @@ mod wire;
 pub use backoff::Backoff;
 pub use budget::{Budget, Extra};
 pub use credentials::Credentials;
+pub use judge::{Judge, Showing};
 pub use lease::Lease;
 pub use link::Traffic;
 pub use peers::Peers;

@@ -1,17 +1,20 @@
 //! The asking side: one handle to every other node.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use datafusion_distributed::ChannelResolver;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
+use crate::examination::Examine;
+use crate::judge::{Judge, Showing};
 use crate::lease::Renew;
 use crate::link::{Link, Origin, Traffic, ask, unary};
 use crate::stages::StageChannels;
@@ -24,6 +27,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub struct Peers(Arc<Shared>);
 
 struct Shared {
+    judge: Arc<Judge>,
+    _examiner: AbortOnDropHandle<()>,
     origin: Arc<Origin>,
     links: Mutex<HashMap<String, Watched>>,
 }
@@ -39,7 +44,13 @@ impl Peers {
         let (budget, open_links) = Default::default();
         let origin =
             Origin { credentials: credentials.clone(), network: Handle::current(), budget, open_links };
-        Self(Arc::new(Shared { origin: Arc::new(origin), links: Mutex::default() }))
+        let judge = Arc::<Judge>::default();
+        Self(Arc::new_cyclic(|shared| Shared {
+            _examiner: AbortOnDropHandle::new(tokio::spawn(examine_suspects(judge.clone(), shared.clone()))),
+            judge,
+            origin: Arc::new(origin),
+            links: Mutex::default(),
+        }))
     }
 
     /// Asks a node, and waits for as long as it shows signs of life. After a transient error, or when
@@ -128,6 +139,33 @@ impl Peers {
         self.0.links.lock().get(address).is_some_and(|watched| watched.link.is_silent())
     }
 
+    pub fn judge(&self) -> &Arc<Judge> {
+        &self.0.judge
+    }
+
+    /// By the [`Judge`]. A node that is only busy or cold is not.
+    pub fn is_slow(&self, address: &str) -> bool {
+        self.judge().is_slow(address, Instant::now())
+    }
+
+    /// Whether its work is worth moving to a node that is cold.
+    pub fn is_unfit(&self, address: &str) -> bool {
+        self.is_silent(address) || self.is_slow(address)
+    }
+
+    /// As [`Judge::starved_for`].
+    pub fn starved_for(&self, time: Duration) -> HashSet<String> {
+        self.judge().starved_for(time, Instant::now())
+    }
+
+    pub fn note_showing(&self, address: &str, showing: Showing) {
+        self.judge().note(address, showing, Instant::now());
+    }
+
+    pub fn hear_ill_of(&self, address: &str) {
+        self.judge().hear_ill_of(address, Instant::now());
+    }
+
     /// Whether the node has answered something that was sent to it no longer ago than this.
     pub fn was_there_within(&self, address: &str, lately: Duration) -> bool {
         self.0.links.lock().get(address).is_some_and(|watched| watched.link.was_there_within(lately))
@@ -155,5 +193,23 @@ impl Peers {
         let watcher = AbortOnDropHandle::new(self.0.origin.network.spawn(link.clone().watch()));
         links.insert(address.into(), Watched { link: link.clone(), _watcher: watcher });
         Ok(link)
+    }
+}
+
+/// In an overload nearly all are suspects, and none is examined.
+async fn examine_suspects(judge: Arc<Judge>, shared: Weak<Shared>) {
+    let mut examinations = JoinSet::new();
+    loop {
+        let suspects = judge.next_suspects().await;
+        while examinations.try_join_next().is_some() {}
+        let Some(peers) = shared.upgrade().map(Peers).filter(|it| !it.is_overloaded()) else { continue };
+        for address in suspects.into_iter().filter(|address| !peers.is_silent(address)) {
+            let peers = peers.clone();
+            examinations.spawn(async move {
+                if let Ok(finding) = peers.call(&address, &Examine).await {
+                    peers.judge().note_finding(&address, finding, Instant::now());
+                }
+            });
+        }
     }
 }

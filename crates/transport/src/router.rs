@@ -15,6 +15,7 @@ use tokio::net::TcpListener;
 use uuid::Uuid;
 
 use crate::credentials::Asker;
+use crate::examination::{Examine, Examiner};
 use crate::lease::{Leases, Renew};
 use crate::{Credentials, Lease, Request, StageHost, server, wire};
 
@@ -44,7 +45,8 @@ impl Router {
             leases: leases.clone(),
             stage_host: Box::new(|_| None),
         };
-        router.call(move |renew: Renew| {
+        let examiner = Examiner::default();
+        router.call(move |Examine| examiner.clone().finding()).call(move |renew: Renew| {
             leases.renew(&renew.tasks);
             std::future::ready(Ok(renew.padding))
         })

@@ -22,7 +22,7 @@ use ballpark_replication::copies;
 use ballpark_replication::grid::Grid;
 use ballpark_scheduler::pool::{Pool, Priority, thread_time};
 use ballpark_storage::{EncodedColumns, LargeKeys, PartitionId, Segment, SegmentId};
-use ballpark_transport::{Peers, Request, Router};
+use ballpark_transport::{Peers, Request, Router, Showing};
 use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -45,8 +45,6 @@ const PATIENCE_WITH_A_RELAY: u32 = 3;
 /// A relay waits so long for other askers. Unless an analyst is waiting, it waits so much more for each key, up to a limit.
 const GATHER_FOR: (Duration, Duration) = (Duration::from_millis(10), Duration::from_micros(50));
 const GATHER_AT_MOST: Duration = Duration::from_millis(400);
-/// A worker that has lost to a hedge is asked last for so long. Otherwise every exchange would wait out its patience.
-const ASKED_LAST_FOR: Duration = Duration::from_secs(20);
 /// With one thread, a holder's short seeks would queue behind the long merges that it does as a relay.
 const LEAST_RESERVED: usize = 2;
 const FORGET_PROOFS_AFTER: Duration = Duration::from_secs(3600);
@@ -146,8 +144,6 @@ pub struct Seeking {
     /// For a subject and a partition, the segments among whose rows no key repeats, each with how many rows it had then.
     proofs: Cache<(u128, PartitionId), Arc<HashMap<SegmentId, u64>>>,
     reserved: Pool,
-    /// The workers that have lately lost to a hedge.
-    slow: Cache<String, ()>,
     batches: Batches<EncodedColumns, Answer>,
 }
 
@@ -155,10 +151,8 @@ impl Seeking {
     /// For a worker that computes on so many threads.
     pub fn new(threads: usize) -> Self {
         let proofs = Cache::builder().time_to_idle(FORGET_PROOFS_AFTER).build();
-        let slow = Cache::builder().time_to_live(ASKED_LAST_FOR).build();
         Self {
             proofs,
-            slow,
             reserved: Pool::new((threads / 2).max(LEAST_RESERVED)),
             batches: Batches::default(),
         }
@@ -267,10 +261,6 @@ impl<'a> Exchange<'a> {
         self.sought.within([lot.partition].into_iter()).keys() > 0
     }
 
-    fn is_slow(&self, address: &str) -> bool {
-        self.node.seeking.slow.contains_key(address)
-    }
-
     fn ask_holders(&'a self, mut lots: Vec<&'a Lot>) -> BoxFuture<'a, Result<Replies>> {
         lots.retain(|lot| self.is_due(lot));
         self.ask(lots, Vec::new())
@@ -299,7 +289,7 @@ impl<'a> Exchange<'a> {
         lots: Vec<&'a Lot>,
     ) -> BoxFuture<'a, Result<Replies>> {
         relays.retain(|(address, _)| !self.node.peers.is_silent(address));
-        relays.sort_by_cached_key(|(address, _)| self.is_slow(address));
+        relays.sort_by_cached_key(|(address, _)| self.node.peers.is_slow(address));
         if relays.is_empty() {
             return self.ask_holders(lots);
         }
@@ -330,14 +320,16 @@ impl<'a> Exchange<'a> {
             outcome = &mut first => Some(outcome),
             () = self.until_hedge(target.address, patience) => None,
         };
+        let note = |showing| self.node.peers.note_showing(target.address, showing);
         match answered {
             Some(Err(cause)) if cause.is_transient() => others().await.map_err(|_| cause),
-            Some(outcome) => outcome,
+            Some(outcome) => outcome.inspect(|_| note(Showing::Prompt)),
             None => match select(first, others()).await {
                 Either::Left((Err(cause), others)) if cause.is_transient() => others.await.map_err(|_| cause),
                 Either::Left((outcome, _)) => outcome,
                 Either::Right((Ok(replies), _)) => {
-                    self.node.seeking.slow.insert(target.address.into(), ());
+                    // A relay is late whenever one of its holders is.
+                    note(if target.relays_for.is_some() { Showing::Late } else { Showing::Overtaken });
                     Ok(replies)
                 }
                 Either::Right((Err(_), first)) => first.await,
@@ -388,7 +380,7 @@ impl<'a> Exchange<'a> {
         }
         let is_well = |holder: &&str| !passed_over.contains(holder) && !self.node.peers.is_silent(holder);
         let well =
-            lot.holders.iter().map(String::as_str).filter(is_well).min_set_by_key(|it| self.is_slow(it));
+            lot.holders.iter().map(String::as_str).filter(is_well).min_set_by_key(|it| self.node.peers.is_slow(it));
         // This spreads the askers over a partition's holders. Each keeps to one, and so needs fewer links.
         well.get(xxh3_64(own.as_bytes()) as usize % well.len().max(1)).copied()
     }

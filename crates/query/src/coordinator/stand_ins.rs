@@ -83,7 +83,8 @@ impl StandIns {
 
     /// Adds to a stage's layout the stand-ins that are ready for it, and has others get ready. It never waits.
     pub fn relieve(&self, layout: &mut Layout, stage: &Stage, dispatcher: &Dispatcher, newest: &Snapshot) {
-        let (slow, of) = (dispatcher.scheduler.slow_for(SLOW_FOR), stage.worker_plan.partitions);
+        let starved_for = |time| dispatcher.peers.starved_for(time).into_iter().map(Address::from).collect();
+        let (slow, of): (HashSet<_>, _) = (starved_for(SLOW_FOR), stage.worker_plan.partitions);
         let mut stand_ins = self.chosen.lock();
         stand_ins.retain(|_, it| {
             let is_slow_too = slow.contains(&it.worker) && it.chosen.elapsed() > REPLACE_AFTER;
@@ -95,7 +96,7 @@ impl StandIns {
         }
         let most_slow = (newest.workers.len() / WORKERS_FOR_EACH_SLOW).max(1);
         let long_slow = [SPARE_AFTER, SPARE_BESIDE_TWO_AFTER].map(|time| {
-            if slow.len() <= most_slow { dispatcher.scheduler.slow_for(time) } else { [].into() }
+            if slow.len() <= most_slow { starved_for(time) } else { [].into() }
         });
         // Twice what the slow workers hold with two copies, since partitions are spread unevenly.
         let most_spares = 4 * of as usize * most_slow / newest.workers.len().max(1);
@@ -122,7 +123,7 @@ impl StandIns {
             if is_short {
                 stand_in.needed = Instant::now();
             }
-            let is_asked = stand_in.spare_for.as_ref().is_none_or(|holder| dispatcher.is_ailing(holder));
+            let is_asked = stand_in.spare_for.as_ref().is_none_or(|holder| dispatcher.peers.is_unfit(holder));
             let mut lacking = layout.files_of(partition);
             lacking.retain(|file| !stand_in.fetched.lock().contains(&file.id));
             if lacking.is_empty() {
@@ -155,7 +156,7 @@ async fn until_idle(mut stages: watch::Receiver<usize>) {
 
 /// Unless none is.
 fn keep_only_fast(holders: &mut Vec<String>, dispatcher: &Dispatcher) {
-    let is_fast = |holder: &String| !dispatcher.is_ailing(&holder.as_str().into());
+    let is_fast = |holder: &String| !dispatcher.peers.is_unfit(holder);
     if holders.iter().any(is_fast) {
         holders.retain(is_fast);
     }
@@ -177,7 +178,7 @@ impl StandIn {
         dispatcher: &Dispatcher,
         newest: &Snapshot,
     ) -> Option<Self> {
-        let is_free = |worker: Address| !holders.contains(&worker) && !dispatcher.is_ailing(&worker);
+        let is_free = |worker: Address| !holders.contains(&worker) && !dispatcher.peers.is_unfit(&worker);
         let homes = newest.homes_among(partition, |it| is_free(it.address.as_str().into()));
         let worker: Address = homes.first()?.address.as_str().into();
         match spare_for {

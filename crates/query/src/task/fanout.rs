@@ -50,35 +50,18 @@ pub struct Dispatcher {
 
 impl Dispatcher {
     pub fn new(peers: &Peers, scheduler: Scheduler, threads: usize, memory: Memory) -> Self {
-        let (scheduler, pool) = (Arc::new(scheduler.within(peers.budget())), Arc::new(Pool::new(threads)));
+        let (scheduler, pool) = (Arc::new(scheduler.within(peers)), Arc::new(Pool::new(threads)));
         Self { peers: peers.clone(), scheduler, pool, memory: Arc::new(memory), digests: Digests::default() }
     }
 
     /// For work that nobody waits for. It takes no turn ahead of other work, and its lateness is held against no worker.
     pub fn apart(&self) -> Self {
-        Self { scheduler: Scheduler::default().within(self.peers.budget()).into(), ..self.clone() }
+        Self { scheduler: Scheduler::default().within(&self.peers).into(), ..self.clone() }
     }
 
-    /// Whether a worker is silent, or has lately been far slower than the others.
+    /// Whether a worker is silent, or has lately been far later than the others.
     pub fn is_ailing(&self, worker: &Address) -> bool {
         self.scheduler.is_shunned(worker) || self.peers.is_silent(worker)
-    }
-
-    /// The workers of a branch that are ailing, and those that are well. Of the holders that are not its readers a merging node
-    /// has seen only hedges, which find cold caches, so it names one only if that is silent. A background stage shows nobody
-    /// to be well, since its times are kept apart.
-    pub(super) fn opinion_of(&self, branch: &Layout, priority: Priority) -> (Vec<Address>, Vec<Address>) {
-        let reader = |partition| branch.holders(partition, |_| true).into_iter().next();
-        let readers = branch.partitions().into_iter().filter_map(reader).unique().collect_vec();
-        let is_ailing =
-            |it: &&Address| if readers.contains(it) { self.is_ailing(it) } else { self.peers.is_silent(it) };
-        let is_well = |it: &&Address| {
-            priority != Priority::Background && self.scheduler.is_well(it) && !self.peers.is_silent(it)
-        };
-        (
-            branch.workers().filter(is_ailing).cloned().collect(),
-            readers.iter().filter(is_well).cloned().collect(),
-        )
     }
 }
 
@@ -125,7 +108,7 @@ impl Fanout {
         let role = if Self::has_a_tree(&layout) {
             let holders =
                 layout.partitions().into_iter().map(|it| (it, layout.holders(it, |_| true))).collect_vec();
-            Role::Root(tree::branches(&holders, |worker| dispatcher.is_ailing(worker)))
+            Role::Root(tree::branches(&holders, |worker| dispatcher.peers.is_unfit(worker)))
         } else {
             Role::Direct
         };
@@ -231,10 +214,6 @@ enum Role {
 }
 
 impl Assignment {
-    fn delegates(&self) -> bool {
-        matches!(self.role, Role::Root(_))
-    }
-
     fn partitions(&self, items: &[usize]) -> Vec<u32> {
         items.iter().flat_map(|&item| &self.items[item]).copied().sorted().collect()
     }
@@ -283,6 +262,10 @@ impl Work for Assignment {
         self.stage.wait_for_room
     }
 
+    fn delegates(&self) -> bool {
+        matches!(self.role, Role::Root(_))
+    }
+
     fn is_in_order(&self) -> bool {
         matches!(self.role, Role::Merger)
     }
@@ -324,7 +307,7 @@ pub(super) async fn send(
         match reply {
             Reply::Done(mut done) => {
                 dispatcher.scheduler.set_threads(&worker, done.threads);
-                dispatcher.scheduler.hear(&done.ailing, &done.well);
+                done.ailing.iter().for_each(|worker| dispatcher.peers.hear_ill_of(worker));
                 done.effort.bytes_moved += bytes_moved;
                 done.costs.add(&worker, Cost { bytes_moved, ..Cost::default() });
                 return Ok(Done { _arrival: Some(arrival), ..done });

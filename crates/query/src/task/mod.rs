@@ -153,10 +153,8 @@ struct Done {
     output: Output,
     /// Partitions that a merging node could not reach, and that `output` leaves out.
     missing: Vec<u32>,
-    /// The readers that a merging node has found slow or silent, and those that it has found well. Its parent cannot see that
-    /// for itself.
+    /// The holders that a merging node has found slow or silent. Its parent cannot see that for itself.
     ailing: Vec<Address>,
-    well: Vec<Address>,
     /// Those that have side files to make.
     wishing: Vec<Address>,
     effort: Effort,
@@ -175,7 +173,6 @@ impl Done {
             output,
             missing: Vec::new(),
             ailing: Vec::new(),
-            well: Vec::new(),
             wishing: Vec::new(),
             effort,
             costs: Costs::default(),

@@ -81,7 +81,7 @@ impl Run {
 impl Tasks {
     pub fn new(peers: &Peers, pool: Pool, probes: Pool, dir: &Path, shuffle_memory: Option<usize>) -> Self {
         let dispatcher =
-            Dispatcher::new(peers, Scheduler::default(), pool.threads(), Memory::of_this_machine());
+            Dispatcher::new(peers, Scheduler::of_a_merger(), pool.threads(), Memory::of_this_machine());
         let room = (dispatcher.memory.limit() >> 10) as u64;
         // In KiB. An index takes about twice what its pieces do.
         let weigh =
@@ -397,7 +397,7 @@ async fn delegate(node: &Arc<TaskRunner>, run: &Run, task: Task, lease: Lease) -
         }
     }
     drop(fanout);
-    let (ailing, well) = dispatcher.opinion_of(&layout, stage.priority);
+    let ailing = layout.workers().filter(|it| node.peers.is_unfit(it)).cloned().collect();
     let (mut effort, costs) = (accumulator.effort(), accumulator.take_costs().with_only_the_slowest());
     let wishing = accumulator.take_wishing();
     let mut output = accumulator.into_output(&stage).await?;
@@ -413,5 +413,5 @@ async fn delegate(node: &Arc<TaskRunner>, run: &Run, task: Task, lease: Lease) -
         effort += place.relay(shuffle, &mut findings.receipts).await?.into();
     }
     let threads = node.tasks.pool.threads();
-    Ok(Done { missing, ailing, well, wishing, costs, ..Done::alone(output, effort, threads) })
+    Ok(Done { missing, ailing, wishing, costs, ..Done::alone(output, effort, threads) })
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Code, Error, Result};
-use ballpark_transport::{Budget, Extra};
+use ballpark_transport::{Extra, Peers};
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use parking_lot::{Mutex, MutexGuard};
@@ -64,6 +64,11 @@ pub trait Work {
         false
     }
 
+    /// Whether a worker has others do its items, and so is late whenever any of those is.
+    fn delegates(&self) -> bool {
+        false
+    }
+
     /// For how long after the last reply a want of memory at every holder is waited out.
     fn wait_for_room(&self) -> Duration {
         Duration::ZERO
@@ -87,6 +92,8 @@ pub struct Scheduler {
     /// from them is kept apart.
     urgent: Mutex<Roster>,
     background: Mutex<Roster>,
+    /// For urgent tasks that are delegated.
+    branches: Mutex<Roster>,
     /// Only a coordinator has one. A merging node's stages are parts of a coordinator's.
     reserve: Option<Reserve>,
     pub tasks: Counter,
@@ -98,8 +105,9 @@ impl Default for Scheduler {
     fn default() -> Self {
         let [tasks, hedges, failures] = Default::default();
         let epoch = Instant::now();
-        let [urgent, background] = [Extra::Hedge, Extra::MinorHedge].map(|it| Roster::new(it, epoch).into());
-        Self { epoch, urgent, background, reserve: None, tasks, hedges, failures }
+        let [urgent, background, branches] =
+            [Extra::Hedge, Extra::MinorHedge, Extra::Hedge].map(|it| Roster::new(it, epoch).into());
+        Self { epoch, urgent, background, branches, reserve: None, tasks, hedges, failures }
     }
 }
 
@@ -108,9 +116,19 @@ impl Scheduler {
         Self { reserve: Some(Reserve::default()), ..Self::default() }
     }
 
-    /// Has hedges and retries paid for from the budget of the node's links.
-    pub fn within(mut self, budget: &Arc<Budget>) -> Self {
-        (self.urgent.get_mut().budget, self.background.get_mut().budget) = (budget.clone(), budget.clone());
+    /// For a worker, which only ever merges a branch.
+    pub fn of_a_merger() -> Self {
+        let scheduler = Self::default();
+        scheduler.rosters().for_each(|mut roster| roster.heeds_lateness = false);
+        scheduler
+    }
+
+    /// Has it use the budget and the judge of the node's links.
+    pub fn within(self, peers: &Peers) -> Self {
+        for mut roster in self.rosters() {
+            (roster.budget, roster.judge) = (peers.budget().clone(), peers.judge().clone());
+        }
+        self.urgent.lock().testifies = true;
         self
     }
 
@@ -121,8 +139,7 @@ impl Scheduler {
 
     /// Notes how many tasks a worker says it can run at once.
     pub fn set_threads(&self, worker: &Address, threads: usize) {
-        self.urgent.lock().set_threads(worker, threads);
-        self.background.lock().set_threads(worker, threads);
+        self.rosters().for_each(|mut roster| roster.set_threads(worker, threads));
     }
 
     /// How many tasks a typical worker can run at once.
@@ -135,25 +152,16 @@ impl Scheduler {
         self.urgent.lock().is_shunned(worker, self.epoch.elapsed())
     }
 
-    /// Those that have been so for at least this long.
-    pub fn slow_for(&self, time: Duration) -> HashSet<Address> {
-        self.urgent.lock().slow_for(time, self.epoch.elapsed()).cloned().collect()
+    fn rosters(&self) -> impl Iterator<Item = MutexGuard<'_, Roster>> {
+        [&self.urgent, &self.background, &self.branches].into_iter().map(Mutex::lock)
     }
 
-    /// Whether it has lately been as fast as any.
-    pub fn is_well(&self, worker: &Address) -> bool {
-        self.urgent.lock().slowness(worker, self.epoch.elapsed()) == 1.0
-    }
-
-    /// Another node has found some workers slow or silent, and others well.
-    pub fn hear(&self, ailing: &[Address], well: &[Address]) {
-        let (mut roster, now) = (self.urgent.lock(), self.epoch.elapsed());
-        ailing.iter().for_each(|worker| roster.hear_ill_of(worker, now));
-        well.iter().for_each(|worker| roster.observe(worker, 1.0, now));
-    }
-
-    fn roster(&self, priority: Priority) -> MutexGuard<'_, Roster> {
-        if priority == Priority::Background { self.background.lock() } else { self.urgent.lock() }
+    fn roster(&self, work: &impl Work) -> MutexGuard<'_, Roster> {
+        match work.priority() {
+            Priority::Background => self.background.lock(),
+            Priority::Urgent { .. } if work.delegates() => self.branches.lock(),
+            Priority::Urgent { .. } => self.urgent.lock(),
+        }
     }
 }
 
@@ -246,7 +254,7 @@ impl<W: Work> Scatter<W> {
 
     /// Cancels every attempt. The items that are left are sent again by the next call of [`Self::next`].
     pub fn withdraw(&mut self) {
-        self.schedule.abandon(&mut self.scheduler.roster(self.work.priority()));
+        self.schedule.abandon(&mut self.scheduler.roster(&self.work));
         self.attempts.drain().for_each(|(_, (task, _))| task.abort());
         self.schedule.forget_speeds();
     }
@@ -265,7 +273,7 @@ impl<W: Work> Scatter<W> {
                 self.work.holders(item).into_iter().partition(|it| !self.short.contains(it));
             if roomy.is_empty() { short } else { roomy }
         };
-        let launches = self.schedule.advance(now, &mut self.scheduler.roster(self.work.priority()), &holders);
+        let launches = self.schedule.advance(now, &mut self.scheduler.roster(&self.work), &holders);
         for launch in launches {
             self.scheduler.tasks.inc();
             self.scheduler.hedges.inc_by(launch.is_hedge.into());
@@ -308,7 +316,7 @@ impl<W: Work> Scatter<W> {
         let has_other_holder =
             |&item: &usize| self.work.holders(item).iter().any(|it| !self.short.contains(it));
         let may_fit_elsewhere = is_short && items.iter().all(has_other_holder);
-        let roster = &mut self.scheduler.roster(self.work.priority());
+        let roster = &mut self.scheduler.roster(&self.work);
         match result {
             Ok(reply) => {
                 let Some(withdrawn) = self.schedule.replied(attempt, at, roster) else { return Ok(None) };
@@ -331,6 +339,6 @@ impl<W: Work> Scatter<W> {
 
 impl<W: Work> Drop for Scatter<W> {
     fn drop(&mut self) {
-        self.schedule.abandon(&mut self.scheduler.roster(self.work.priority()));
+        self.schedule.abandon(&mut self.scheduler.roster(&self.work));
     }
 }

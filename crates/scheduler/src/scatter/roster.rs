@@ -1,12 +1,14 @@
-//! What one node remembers about the workers it sends tasks to, across queries: who is busy and who is slow.
+//! What one node remembers about the workers it sends tasks to, across queries: who is busy and who has been late.
 //!
-//! Nothing here affects an answer. A wrong belief costs one late task, which corrects it.
+//! Lateness chooses among holders that are all warm, where a wrong belief costs one late task, which corrects it. Under a
+//! merge tree only one holder is warm, so there a worker is passed over only if the node's [`Judge`] finds it slow.
+//! Nothing here affects an answer.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_transport::{Budget, Extra};
+use ballpark_transport::{Budget, Extra, Judge, Showing};
 
 /// A worker is known by the address that it serves on.
 pub type Address = Arc<str>;
@@ -30,8 +32,8 @@ const WELL: f64 = 1.5;
 /// One observation cannot make a worker look slower than this, or it would be shunned for too long.
 const SLOWEST: f64 = 50.0;
 
-/// How slow a worker is taken to be that another node shuns.
-const RUMOURED: f64 = 2.0 * SHUNNED;
+/// How slow a worker is taken to be at least, if the judge finds it slow.
+const CONVICTED: f64 = 2.0 * SHUNNED;
 
 /// On a busy cluster many tasks are a little late. Their hedges must not use up the budget of those that are later than this.
 const FAR_LATE: Duration = Duration::from_millis(250);
@@ -41,6 +43,11 @@ const GUESSED_THREADS: usize = 2;
 pub struct Roster {
     workers: HashMap<Address, Record>,
     pub(super) budget: Arc<Budget>,
+    pub(super) judge: Arc<Judge>,
+    /// Whether the judge is told how its tasks did. A background task or a whole branch is late through no fault of its worker.
+    pub(super) testifies: bool,
+    /// Whether lateness alone sends tasks to other holders.
+    pub(super) heeds_lateness: bool,
     /// What its hedges count as.
     hedge: Extra,
     /// The moment that its times are counted from.
@@ -82,7 +89,8 @@ impl Record {
 
 impl Roster {
     pub fn new(hedge: Extra, epoch: Instant) -> Self {
-        Self { workers: HashMap::new(), budget: Arc::default(), hedge, epoch }
+        let (workers, budget, judge) = Default::default();
+        Self { workers, budget, judge, testifies: false, heeds_lateness: true, hedge, epoch }
     }
 
     fn get(&self, worker: &Address) -> Record {
@@ -109,18 +117,16 @@ impl Roster {
 
     /// How many times longer than its peers the worker is expected to take. At least 1.
     pub fn slowness(&self, worker: &Address, now: Time) -> f64 {
-        Some(self.get(worker).lag(now).exp()).filter(|&slowness| slowness > WELL).unwrap_or(1.0)
+        let lateness = Some(self.get(worker).lag(now).exp()).filter(|&it| it > WELL).unwrap_or(1.0);
+        match self.judge.is_slow(worker, self.epoch + now) {
+            true => lateness.max(CONVICTED),
+            false if self.heeds_lateness => lateness,
+            false => 1.0,
+        }
     }
 
     pub fn is_shunned(&self, worker: &Address, now: Time) -> bool {
         self.slowness(worker, now) >= SHUNNED
-    }
-
-    /// The workers that are shunned, and have been found slow every time for so long.
-    pub fn slow_for(&self, time: Duration, now: Time) -> impl Iterator<Item = &Address> {
-        let has_lasted = move |it: &Record| it.slow_since.is_some_and(|since| since + time <= it.observed);
-        let suspects = self.workers.iter().filter(move |(_, record)| has_lasted(record));
-        suspects.map(|(worker, _)| worker).filter(move |worker| self.is_shunned(worker, now))
     }
 
     pub fn set_threads(&mut self, worker: &Address, threads: usize) {
@@ -149,22 +155,20 @@ impl Roster {
     pub fn observe(&mut self, worker: &Address, slowness: f64, now: Time) {
         let record = self.entry(worker);
         record.set_lag(record.lag(now).midpoint(slowness.clamp(1.0, SLOWEST).ln()), now);
-    }
-
-    /// Hearsay is enough to shun a worker for a moment, and for longer if it keeps coming.
-    pub fn hear_ill_of(&mut self, worker: &Address, now: Time) {
-        let record = self.entry(worker);
-        // A worker that is sent nothing gets no good word, so a record that has faded counts as one.
-        if record.lag(now) <= WELL.ln() {
-            record.slow_since = None;
-        }
-        record.set_lag(record.lag(now).max(RUMOURED.ln()), now);
+        self.testify(worker, if slowness < SHUNNED { Showing::Prompt } else { Showing::Late }, now);
     }
 
     /// A task was overtaken after `slowness` times the usual wait, and who knows how long it would have taken.
     pub fn overtaken(&mut self, worker: &Address, slowness: f64, now: Time) {
         let record = self.entry(worker);
         record.set_lag(record.lag(now) + slowness.max(1.0).ln(), now);
+        self.testify(worker, Showing::Overtaken, now);
+    }
+
+    fn testify(&self, worker: &Address, showing: Showing, now: Time) {
+        if self.testifies {
+            self.judge.note(worker, showing, self.epoch + now);
+        }
     }
 }
 
@@ -173,22 +177,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hearsay_shows_lasting_slowness_only_if_it_keeps_coming() {
-        let (mut roster, second) = (Roster::default(), Duration::from_secs(1));
-        (0..=9).for_each(|at| roster.hear_ill_of(&"slow".into(), at * second));
-        [0, 9].into_iter().for_each(|at| roster.hear_ill_of(&"paused twice".into(), at * second));
-        assert!(roster.slow_for(3 * second, 9 * second).map(|worker| &**worker).eq(["slow"]));
-    }
-
-    #[test]
-    fn a_worker_that_is_well_between_rumours_is_not_lastingly_slow() {
-        let (mut roster, second, worker) = (Roster::default(), Duration::from_secs(1), "busy".into());
-        for at in 0..=9 {
-            (0..3).for_each(|_| roster.observe(&worker, 1.0, at * second));
-            roster.hear_ill_of(&worker, at * second);
-        }
-        assert!(roster.is_shunned(&worker, 9 * second));
-        assert_eq!(roster.slow_for(3 * second, 9 * second).count(), 0);
+    fn under_a_merge_tree_a_late_worker_is_shunned_only_once_the_judge_finds_it_slow() {
+        let mut roster = Roster { testifies: true, heeds_lateness: false, ..Roster::default() };
+        let (second, worker) = (Duration::from_secs(1), "worker".into());
+        (0..60).for_each(|at| roster.observe(&worker, 10.0, at * second));
+        assert_eq!(roster.slowness(&worker, 60 * second), 1.0);
+        (60..66).for_each(|at| roster.overtaken(&worker, 3.0, at * second));
+        assert!(roster.is_shunned(&worker, 66 * second));
     }
 
     #[test]
