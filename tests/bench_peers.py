@@ -1,20 +1,28 @@
 """How often healthy workers are taken for down or slow under the analysts' load: `bench_peers.py --help`."""
 
 import argparse
+import json
 import os
 import subprocess
 import sys
 import time
+from collections import Counter
 
 import psutil
 from local_cluster import BINARY, ROOT, LocalCluster
 
-SIGNS = ("node fell silent", "many nodes answer late", "gets a stand-in", "gets a spare", "node is slow")
+SIGNS = ("node fell silent", "many nodes answer late", "gets a stand-in", "gets a spare")
 
 
 def count_signs(cluster: LocalCluster) -> dict[str, int]:
     logs = "".join(cluster.log(node) for node in cluster.nodes)
     return {sign: logs.count(sign) for sign in SIGNS}
+
+
+def count_verdicts(cluster: LocalCluster) -> Counter[tuple[str, str, str]]:
+    """By the worker, its finding, and whose word it is."""
+    lines = [line for node in cluster.nodes for line in cluster.log(node).splitlines() if "node is slow" in line]
+    return Counter((it["address"], it["finding"], "told" if it["is_hearsay"] else "seen") for it in map(json.loads, lines))
 
 
 def count_connections(cluster: LocalCluster) -> int:
@@ -36,6 +44,7 @@ def bench(cluster: LocalCluster, options: argparse.Namespace) -> None:
                 time.sleep(2)
         slowing.terminate()
     print({sign: count - before[sign] for sign, count in count_signs(cluster).items()})
+    print(dict(count_verdicts(cluster)))
     print(f"{sum(it < len(workers) for it in up)} of {len(up)} readings had a worker down, and the worst had {min(up)} up")
     print(f"{cluster.cpu() - cpu:.0f} core-s, and at most {connections} connections")
 

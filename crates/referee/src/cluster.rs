@@ -162,15 +162,28 @@ impl Cluster {
 
     /// The processor time that the nodes, which must all be alive, have used since they started.
     pub fn cpu(&self) -> Result<Duration> {
-        let used =
-            |node: &Node| Ok(Duration::from(ClockId::pid_cpu_clock_id(Pid::from_raw(node.pid))?.now()?));
+        let used = |node: &Node| {
+            let clock = ClockId::pid_cpu_clock_id(Pid::from_raw(node.pid));
+            clock.and_then(ClockId::now).map(Duration::from).with_context(|| self.obituary(node))
+        };
         self.nodes()?.iter().map(used).sum()
+    }
+
+    /// Its log goes with the cluster's folder.
+    fn obituary(&self, node: &Node) -> String {
+        let log = fs::read_to_string(self.dir.join(format!("logs/{}.log", node.name))).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        format!(
+            "{} is gone, and its log ends: {}",
+            node.name,
+            lines[lines.len().saturating_sub(5)..].join("\n")
+        )
     }
 
     /// The bytes of memory that the nodes hold of their own. Mapped files belong to the page cache.
     pub fn memory(&self) -> Result<u64> {
         let held = |node: &Node| {
-            let kibibytes = status(node.pid, "RssAnon:").with_context(|| format!("{} is gone", node.name))?;
+            let kibibytes = status(node.pid, "RssAnon:").with_context(|| self.obituary(node))?;
             Ok(kibibytes.parse::<u64>()? * 1024)
         };
         self.nodes()?.iter().map(held).sum()

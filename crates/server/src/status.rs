@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// For a node that goes on answering pulses. One that does not is given up sooner.
+const BUSY_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -154,7 +156,7 @@ impl Status {
         let latest = latest.ok().and_then(Result::ok);
         let snapshot = latest.clone().unwrap_or_else(|| coordinator.catalog.known());
         let node = |name: &String, address: &String| {
-            // One that was not asked has joined this very moment.
+            // One that has no entry is busy, or has joined this very moment.
             let answer = answers.get(&(name.clone(), address.clone()));
             NodeStatus {
                 name: name.clone(),
@@ -221,6 +223,7 @@ struct Answer {
 }
 
 /// The answer of each node, by its name and address. Nodes send no heartbeats, so the only way to know is to ask.
+/// One that is late with its answer, and has not fallen silent, is left out.
 async fn roll_call(coordinator: &Coordinator, snapshot: &Snapshot) -> HashMap<(String, String), Answer> {
     let workers = snapshot.workers.values().map(|worker| (&worker.name, &worker.address));
     let asked = workers.chain(snapshot.coordinators.iter()).map(|(name, at)| (name.clone(), at.clone()));
@@ -228,11 +231,13 @@ async fn roll_call(coordinator: &Coordinator, snapshot: &Snapshot) -> HashMap<(S
         let peers = &coordinator.peers;
         let usage =
             async { if peers.is_silent(&address) { None } else { Usage::of(peers, &address).await.ok() } };
-        let (health, usage) =
-            tokio::join!(timeout(PATIENCE, coordinator.health_of(&name, &address)), timeout(PATIENCE, usage));
-        ((name, address), Answer { health: health.ok().and_then(Result::ok), usage: usage.ok().flatten() })
+        let (health, usage) = tokio::join!(
+            timeout(BUSY_PATIENCE, coordinator.health_of(&name, &address)),
+            timeout(PATIENCE, usage)
+        );
+        Some(((name, address), Answer { health: health.ok()?.ok(), usage: usage.ok().flatten() }))
     };
-    join_all(Vec::from_iter(asked.map(ask))).await.into_iter().collect()
+    join_all(Vec::from_iter(asked.map(ask))).await.into_iter().flatten().collect()
 }
 
 fn wanted_copies(snapshot: &Snapshot) -> usize {

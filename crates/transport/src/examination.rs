@@ -114,9 +114,10 @@ impl Trial {
 
 fn time_queued() -> Option<Duration> {
     let times = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut nanoseconds = times.split(' ').map(|it| it.parse().ok());
+    let mut fields = times.split_whitespace().skip(1).map(|it| it.parse().ok());
+    let (nanoseconds, turns) = (fields.next()??, fields.next()??);
     // A kernel that keeps no such times gives zeros.
-    nanoseconds.next()?.filter(|&ran| ran > 0).and(nanoseconds.next()?).map(Duration::from_nanos)
+    (turns > 0).then(|| Duration::from_nanos(nanoseconds))
 }
 
 fn time_used() -> Duration {
@@ -132,6 +133,12 @@ mod tests {
         Trial { lasted, ran, queued: queued.map(Duration::from_millis), used }.finding()
     }
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_thread_that_has_only_just_begun_knows_how_long_it_was_queued() {
+        assert!(std::thread::spawn(time_queued).join().unwrap().is_some());
+    }
+
     #[test]
     fn a_node_that_is_busy_with_its_own_work_is_sound() {
         assert_eq!(finding(20, 20, Some(0), 20), Finding::Sound);
@@ -142,7 +149,11 @@ mod tests {
     fn a_node_that_is_stopped_is_told_from_one_that_shares_its_cores() {
         assert_eq!(finding(200, 20, Some(180), 20), Finding::Crowded);
         assert_eq!(finding(200, 20, Some(0), 20), Finding::Stalling);
-        assert_eq!(finding(200, 20, Some(0), 200), Finding::Stalling, "a guest may count stolen time as used");
+        assert_eq!(
+            finding(200, 20, Some(0), 200),
+            Finding::Stalling,
+            "a guest may count stolen time as used"
+        );
         assert_eq!(finding(200, 20, None, 20), Finding::Crowded);
     }
 }

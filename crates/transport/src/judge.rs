@@ -87,7 +87,8 @@ impl Habit {
     }
 
     fn has_lasted(&self, now: Instant) -> bool {
-        self.spell.is_some_and(|(first, last)| last - first >= LONG && now < last + LATEST_TRIAL.min(last - first))
+        self.spell
+            .is_some_and(|(first, last)| last - first >= LONG && now < last + LATEST_TRIAL.min(last - first))
     }
 }
 

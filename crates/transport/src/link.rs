@@ -3,8 +3,8 @@
 //! A killed node refuses connections, but a paused or cut-off one looks just like one that is thinking.
 //! So while anything is awaited from a node, it is sent a *pulse* four times a second, which also renews
 //! the leases of its tasks. Only one is out at a time, so that a node that hears but cannot answer gets no more.
-//! A link that carries much gives its pulses a connection of their own, so that they never queue behind a
-//! segment. The others do not, since every worker would double its handshakes just when all are late.
+//! A pulse first takes the requests' connection, which costs no handshake. If that is slow, pulses get a connection of
+//! their own, which [a thread of their own](crate::pulses) drives at each end. So they wait behind no work.
 //!
 //! ```text
 //!  0          250 ms             700 ms           1.2 s          3 s
@@ -34,6 +34,7 @@ use datafusion_distributed::grpc::BoxCloneSyncChannel;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -47,6 +48,7 @@ use uuid::Uuid;
 
 use crate::credentials::Dialling;
 use crate::lease::{Renew, TERM};
+use crate::pulses::{self, Lane};
 use crate::wire::{self, Frames};
 use crate::{Budget, Credentials, Extra, Request};
 
@@ -70,8 +72,9 @@ const PAD_AFTER: u32 = 6;
 const PAD_EVERY: u32 = 24;
 /// More than a jumbo frame.
 const PADDING_BYTES: usize = 9216;
-/// Pulses get their own connection once so many bytes have passed during a wait.
-const BULK_BYTES: u64 = 64 << 10;
+/// Pulses get their own connection once one has waited so long on that of the requests.
+const APART_AFTER: Duration = Duration::from_millis(100);
+const CLOSE_PULSES_AFTER: Duration = Duration::from_secs(10);
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(300);
 /// A node with more open links than these closes an idle one much sooner. They are enough for a branch of 1,000 workers.
 const FEW_LINKS: usize = 32;
@@ -123,8 +126,6 @@ struct State {
     pulses: Option<BoxCloneSyncChannel>,
     last_pulse: Instant,
     awaited: usize,
-    /// The bytes that had passed when nothing was last awaited.
-    bytes_when_idle: u64,
     tasks: HashSet<Uuid>,
     /// A request was dropped and none has been answered since. Hedged tasks end that way, and their
     /// node must still be found out.
@@ -159,7 +160,6 @@ impl Link {
                 pulses: None,
                 last_pulse: Instant::now(),
                 awaited: 0,
-                bytes_when_idle: 0,
                 tasks: HashSet::new(),
                 in_doubt: false,
                 pulses_since_reply: 0,
@@ -197,7 +197,11 @@ impl Link {
 
     pub fn channel(&self) -> BoxCloneSyncChannel {
         self.wanted.notify_one();
-        let dial = || self.dial(&self.origin.credentials.to_any_node);
+        self.requests_channel()
+    }
+
+    fn requests_channel(&self) -> BoxCloneSyncChannel {
+        let dial = || self.dial(&self.origin.credentials.to_any_node, Lane::Requests);
         self.state.lock().requests.get_or_insert_with(dial).clone()
     }
 
@@ -205,7 +209,7 @@ impl Link {
         if !R::IS_FOR_COORDINATORS {
             return self.channel();
         }
-        let dial = || self.dial(&self.origin.credentials.to_a_coordinator);
+        let dial = || self.dial(&self.origin.credentials.to_a_coordinator, Lane::Requests);
         self.state.lock().to_a_coordinator.get_or_insert_with(dial).clone()
     }
 
@@ -293,10 +297,10 @@ impl Link {
         true
     }
 
-    /// One burst of rows would otherwise leave the link with two connections for as long as it lasts.
+    /// One busy moment would otherwise leave the link with two connections for as long as it lasts.
     fn close_unused_pulses(&self) {
         let state = &mut *self.state.lock();
-        state.pulses.take_if(|_| state.last_pulse.elapsed() >= CLOSE_SPARE_AFTER);
+        state.pulses.take_if(|_| state.last_pulse.elapsed() >= CLOSE_PULSES_AFTER);
     }
 
     /// Returns once none is needed.
@@ -338,7 +342,7 @@ impl Link {
     /// Whether the node answered in time.
     async fn pulse(&self, renew: Renew) -> bool {
         let Ok(message) = wire::encode(&renew) else { return false };
-        let mut reply = pin!(unary(self.pulse_channel(), Renew::METHOD, None, message));
+        let mut reply = pin!(self.send_pulse(message));
         let (mut waited, mut quiet) = (Duration::ZERO, Duration::ZERO);
         let connections = self.counters.connections.load(Relaxed);
         let is_taken = || self.counters.connections.load(Relaxed) > connections;
@@ -347,8 +351,8 @@ impl Link {
             let received = self.traffic().received;
             let reply = tokio::select! {
                 biased;
-                reply = &mut reply => Some(reply.is_ok()),
-                () = sleep(TICK) => None,
+                reply = &mut reply => Some(reply),
+                () = self.tick() => None,
             };
             let is_heard = reply.unwrap_or_else(|| self.traffic().received != received);
             // A node that comes back after longer was truly away.
@@ -374,23 +378,49 @@ impl Link {
         if is_excused { SILENT_IN_AN_OVERLOAD_AFTER } else { SILENT_AFTER }
     }
 
+    /// Whether it was answered.
+    async fn send_pulse(&self, message: Bytes) -> bool {
+        let send = async |channel| unary(channel, Renew::METHOD, None, message.clone()).await.is_ok();
+        if self.has_pulses_apart() {
+            return send(self.pulse_channel()).await;
+        }
+        let apart = async {
+            sleep(APART_AFTER).await;
+            while !self.may_dial() {
+                sleep(PULSE_EVERY).await;
+            }
+            send(self.pulse_channel()).await
+        };
+        tokio::select! {
+            is_answered = send(self.requests_channel()) => is_answered,
+            true = apart => true,
+        }
+    }
+
+    /// While a pulse depends on this node's own network threads, the time that those keep it waiting is not counted.
+    async fn tick(&self) {
+        sleep(TICK).await;
+        if !self.has_pulses_apart() {
+            _ = self.origin.network.spawn(async {}).await;
+        }
+    }
+
+    fn has_pulses_apart(&self) -> bool {
+        self.state.lock().pulses.is_some()
+    }
+
     fn pulse_channel(&self) -> BoxCloneSyncChannel {
         let state = &mut *self.state.lock();
         state.last_pulse = Instant::now();
-        let is_apart =
-            state.pulses.is_some() || self.bytes() - state.bytes_when_idle > BULK_BYTES && self.may_dial();
-        let channel = if is_apart { &mut state.pulses } else { &mut state.requests };
-        channel.get_or_insert_with(|| self.dial(&self.origin.credentials.to_any_node)).clone()
+        state
+            .pulses
+            .get_or_insert_with(|| self.dial(&self.origin.credentials.to_any_node, Lane::Pulses))
+            .clone()
     }
 
     /// Whether another connection may be opened, though none is known to be broken.
     fn may_dial(&self) -> bool {
         self.origin.budget.allows(Extra::Retry, Instant::now().into_std())
-    }
-
-    fn bytes(&self) -> u64 {
-        let Traffic { sent, received } = self.traffic();
-        sent + received
     }
 
     /// Later requests will open new connections. Those under way keep the old ones.
@@ -400,23 +430,26 @@ impl Link {
     }
 
     /// A connection that opens when it is first used, and again after it breaks.
-    fn dial(&self, &(ref tls, name): &Dialling) -> BoxCloneSyncChannel {
+    fn dial(&self, &(ref tls, name): &Dialling, lane: Lane) -> BoxCloneSyncChannel {
         let (address, tls, counters) =
             (self.address.clone(), TlsConnector::from(tls.clone()), self.counters.clone());
         let connect = tower::service_fn(move |_| {
             let (address, tls) = (address.clone(), tls.clone());
             let (reads, writes) = (counters.clone(), counters.clone());
             async move {
-                let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+                let mut socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
                 reads.connections.fetch_add(1, Relaxed);
                 wire::tune(&socket)?;
+                if lane == Lane::Pulses {
+                    socket.write_u8(pulses::MARK).await?;
+                }
                 let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
                 let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
                 let name = ServerName::try_from(name).map_err(io::Error::other)?;
                 tls.connect(name, socket).await.map(TokioIo::new)
             }
         });
-        let _network = self.origin.network.enter();
+        let _driver = if lane == Lane::Pulses { pulses::thread() } else { &self.origin.network }.enter();
         let channel = self.endpoint.connect_with_connector_lazy(connect);
         BoxCloneSyncChannel::new(channel.map_request(|mut request: http::Request<_>| {
             request.headers_mut().insert(wire::PROTOCOL_HEADER, wire::PROTOCOL);
@@ -486,9 +519,6 @@ struct Awaited<'a> {
 impl<'a> Awaited<'a> {
     fn new(link: &'a Link, task: Option<Uuid>) -> Self {
         let mut state = link.state.lock();
-        if state.awaited == 0 {
-            state.bytes_when_idle = link.bytes();
-        }
         state.awaited += 1;
         state.tasks.extend(task);
         state.asked_about = Instant::now();

@@ -18,7 +18,7 @@ use crate::judge::{Judge, Showing};
 use crate::lease::Renew;
 use crate::link::{Link, Origin, Traffic, ask, unary};
 use crate::stages::StageChannels;
-use crate::{Budget, Credentials, Extra, Request, wire};
+use crate::{Budget, Credentials, Extra, Request, pulses, wire};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -190,7 +190,7 @@ impl Peers {
             return Ok(watched.link.clone());
         }
         let link = Arc::new(Link::new(address, self.0.origin.clone())?);
-        let watcher = AbortOnDropHandle::new(self.0.origin.network.spawn(link.clone().watch()));
+        let watcher = AbortOnDropHandle::new(pulses::thread().spawn(link.clone().watch()));
         links.insert(address.into(), Watched { link: link.clone(), _watcher: watcher });
         Ok(link)
     }

@@ -1,29 +1,35 @@
 //! A node's port: accepts connections, turns strangers away, and sorts requests by their path.
 
 use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::body::Body;
 use tower::BoxError;
 use uuid::Uuid;
 
 use crate::credentials::Asker;
+use crate::lease::Renew;
+use crate::pulses::{self, Lane, Watchdog};
 use crate::wire::{self, Frames};
-use crate::{Credentials, Router, stages};
+use crate::{Credentials, Request, Router, stages};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the connections of nodes that vanished without closing them.
@@ -54,6 +60,7 @@ struct Server {
     router: Arc<Router>,
     credentials: Credentials,
     closing: CancellationToken,
+    watchdog: Watchdog,
 }
 
 pub(crate) async fn serve(
@@ -62,38 +69,77 @@ pub(crate) async fn serve(
     credentials: Credentials,
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
-    let server = Arc::new(Server { router, credentials, closing: CancellationToken::new() });
+    let watchdog = Watchdog::of(Handle::current());
+    let server = Arc::new(Server { router, credentials, closing: CancellationToken::new(), watchdog });
+    let (accepted, mut sockets) = mpsc::unbounded_channel();
+    let accepting = server.clone().accept(listener.into_std()?, accepted);
+    let mut accepting = AbortOnDropHandle::new(pulses::thread().spawn(accepting));
     let mut connections = JoinSet::new();
     let mut shutdown = pin!(shutdown);
     loop {
         tokio::select! {
             () = &mut shutdown => break,
-            Some(ended) = connections.join_next() => if let Ok(Err(error)) = ended {
-                tracing::debug!(%error, "a connection failed");
-            },
-            accepted = listener.accept() => match accepted {
-                Ok((socket, _)) => drop(connections.spawn(server.clone().converse(socket))),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_PAUSE).await;
-                }
-            },
+            ended = &mut accepting => return Ok(ended.map_err(Error::bug)??),
+            Some(ended) = connections.join_next() => log_failure(ended),
+            Some(socket) = sockets.recv() => {
+                let server = server.clone();
+                connections.spawn(async move { server.converse(TcpStream::from_std(socket)?, Lane::Requests).await });
+            }
         }
     }
-    drop(listener);
     server.closing.cancel();
     timeout(SHUTDOWN_GRACE, connections.join_all()).await.ok();
     Ok(())
 }
 
+fn log_failure(ended: Result<Result<(), BoxError>, JoinError>) {
+    if let Ok(Err(error)) = ended {
+        tracing::debug!(%error, "a connection failed");
+    }
+}
+
 impl Server {
-    async fn converse(self: Arc<Self>, socket: TcpStream) -> Result<(), BoxError> {
-        wire::tune(&socket)?;
+    /// Runs on the thread for pulses, and passes on the connections that are not for those. It fails only at its start.
+    async fn accept(
+        self: Arc<Self>,
+        listener: std::net::TcpListener,
+        others: mpsc::UnboundedSender<std::net::TcpStream>,
+    ) -> io::Result<()> {
+        let (listener, mut connections) = (TcpListener::from_std(listener)?, JoinSet::new());
+        let sort = |mut socket: TcpStream| {
+            let (server, others) = (self.clone(), others.clone());
+            async move {
+                wire::tune(&socket)?;
+                match timeout(HANDSHAKE_TIMEOUT, pulses::take_mark(&mut socket)).await?? {
+                    true => server.converse(socket, Lane::Pulses).await,
+                    false => Ok(others.send(socket.into_std()?)?),
+                }
+            }
+        };
+        loop {
+            tokio::select! {
+                () = self.closing.cancelled() => break,
+                Some(ended) = connections.join_next() => log_failure(ended),
+                accepted = listener.accept() => match accepted {
+                    Ok((socket, _)) => drop(connections.spawn(sort(socket))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        sleep(ACCEPT_PAUSE).await;
+                    }
+                },
+            }
+        }
+        drop(listener);
+        connections.join_all().await;
+        Ok(())
+    }
+
+    async fn converse(self: Arc<Self>, socket: TcpStream, lane: Lane) -> Result<(), BoxError> {
         let tls = TlsAcceptor::from(self.credentials.server.clone());
         let socket = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
         let asker = self.credentials.holder_of(socket.get_ref().1.peer_certificates().unwrap_or_default());
         let server = self.clone();
-        let service = hyper::service::service_fn(move |request| server.clone().answer(asker, request));
+        let service = hyper::service::service_fn(move |request| server.clone().answer(asker, lane, request));
         let connection = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .auto_date_header(false)
@@ -116,11 +162,19 @@ impl Server {
     async fn answer(
         self: Arc<Self>,
         asker: Asker,
+        lane: Lane,
         request: http::Request<Incoming>,
     ) -> Result<http::Response<Body>, Infallible> {
         if let Some(mismatch) = wire::protocol_mismatch(request.headers()) {
             note_mismatch(&mismatch);
             return Ok(mismatch.into_http());
+        }
+        if lane == Lane::Pulses {
+            let is_a_pulse = request.uri().path().strip_prefix(wire::CALL_PATH) == Some(Renew::METHOD);
+            if !is_a_pulse || stages::attempt_of(request.headers()).is_some() {
+                return Ok(Status::unimplemented("this connection is for pulses").into_http());
+            }
+            self.watchdog.until_unstuck().await;
         }
         if let Some(attempt) = stages::attempt_of(request.headers()) {
             return Ok(stages::answer((self.router.stage_host)(attempt), request).await);

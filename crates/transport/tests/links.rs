@@ -22,6 +22,8 @@ enum Do {
     Fail(Error),
     Panic,
     Sleep(Duration),
+    /// Keeps the node's network thread from all else.
+    Hog(Duration),
     /// Works on another thread until the lease ends.
     Work,
 }
@@ -37,6 +39,7 @@ async fn handle(request: Do, lease: Option<Lease>, working: Arc<AtomicUsize>) ->
         Do::Fail(error) => return Err(error),
         Do::Panic => panic!("on purpose"),
         Do::Sleep(time) => sleep(time).await,
+        Do::Hog(time) => std::thread::sleep(time),
         Do::Work => {
             let work = tokio::task::spawn_blocking(move || {
                 working.fetch_add(1, SeqCst);
@@ -345,4 +348,41 @@ async fn those_who_ask_together_whether_a_node_is_there_share_a_ping() {
     let ask = |_| setup.peers.is_there(&setup.address, lately);
     assert!(!join_all((0..1000).map(ask)).await.contains(&false));
     assert!(setup.peers.traffic().sent < 10_000, "{:?}", setup.peers.traffic());
+}
+
+/// The address of a node with one network thread, which is not the test's.
+async fn node_apart(credentials: &Credentials) -> String {
+    let (credentials, (bound, address)) = (credentials.clone(), tokio::sync::oneshot::channel());
+    let serve = async move {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        bound.send(listener.local_addr().unwrap().to_string()).unwrap();
+        let router = Router::new().task(|task, lease| handle(task, Some(lease), Arc::default()));
+        router.serve(listener, &credentials, std::future::pending()).await
+    };
+    std::thread::spawn(|| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(serve)
+    });
+    address.await.unwrap()
+}
+
+#[tokio::test]
+async fn a_task_outlives_busy_network_threads_at_either_end() {
+    let credentials = credentials();
+    let (peers, address, busy) =
+        (Peers::new(&credentials), node_apart(&credentials).await, Duration::from_secs(2));
+    let (long, hog) = (Do::Sleep(3 * busy), Do::Hog(busy));
+    let hogging = async {
+        peers.run(&address, &hog).await?;
+        std::thread::sleep(busy);
+        Ok(())
+    };
+    tokio::try_join!(peers.run(&address, &long), hogging).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_whose_network_threads_are_stuck_falls_silent() {
+    let credentials = credentials();
+    let (peers, address) = (Peers::new(&credentials), node_apart(&credentials).await);
+    let error = peers.run(&address, &Do::Hog(Duration::from_secs(60))).await.unwrap_err();
+    assert!(error.code == Code::Unreachable && peers.is_silent(&address), "{error}");
 }

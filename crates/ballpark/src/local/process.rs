@@ -4,7 +4,7 @@
 //! input, and it is running for exactly as long as that lock is held.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::io::{ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -20,7 +20,7 @@ use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
 use super::manifest::{Manifest, Node, Role};
-use crate::node::{RETIRED_STATUS, answers_with_quorum, catalog_access, cores};
+use crate::node::{ENDED_BY, RETIRED_STATUS, answers_with_quorum, catalog_access, cores};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// How long a node has to end before it is killed.
@@ -86,28 +86,49 @@ fn is_new(cluster: &Manifest) -> bool {
         && !cluster.with_role(Role::Coordinator).any(|coordinator| has_marks(&coordinator.data_dir))
 }
 
+fn log_tail(cluster: &Manifest, node: &Node) -> Result<String> {
+    let (mut log, mut tail) = (File::open(log_path(cluster, node))?, Vec::new());
+    log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL)))?;
+    log.read_to_end(&mut tail)?;
+    Ok(String::from_utf8_lossy(&tail).into_owned())
+}
+
+/// Where the log last has a message that begins so.
+fn said(log: &str, words: &str) -> Option<usize> {
+    log.rfind(&format!(r#""level":"INFO","message":{words}"#))
+}
+
+/// Whether the last process of a node that is down had no time to say why it ended. A catalog member's log is etcd's.
+fn has_vanished(cluster: &Manifest, node: &Node) -> bool {
+    let has_no_last_line = |log: String| {
+        let last_run = &log[said(&log, r#""starting""#).unwrap_or(0)..];
+        let last_lines = [r#""message":"stopping""#, &format!(r#""message":"{ENDED_BY} "#), "\nerror: "];
+        said(last_run, "").is_some() && !last_lines.iter().any(|it| last_run.contains(it))
+    };
+    node.role != Role::Catalog && log_tail(cluster, node).is_ok_and(has_no_last_line)
+}
+
 /// Whether the node has been asked to stop. Its log says so, once the signal has arrived.
 pub fn is_stopping(cluster: &Manifest, node: &Node) -> bool {
-    let tail = || {
-        let (mut log, mut tail) = (File::open(log_path(cluster, node))?, Vec::new());
-        log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL)))?;
-        log.read_to_end(&mut tail).map(|_| String::from_utf8_lossy(&tail).into_owned())
-    };
-    let said = |log: &str, words: &str| log.rfind(&format!(r#""level":"INFO","message":{words}"#));
     // The last lines may be an earlier process's, if this one logs only warnings.
     let stopping = format!(r#""stopping","pid":{},"#, node.pid);
     is_pending(node, Signal::SIGTERM)
         || is_pending(node, Signal::SIGINT)
-        || tail().is_ok_and(|log| said(&log, &stopping) > said(&log, r#""starting""#))
+        || log_tail(cluster, node).is_ok_and(|log| said(&log, &stopping) > said(&log, r#""starting""#))
 }
 
 pub fn spawn(cluster: &Manifest, node: &Node, unless_retired: bool) -> Result<Child> {
     let lock = lock_file(cluster, node)?;
     lock.lock()?;
     fs::create_dir_all(cluster.dir.join("logs"))?;
-    let log = OpenOptions::new().append(true).create(true).mode(0o600).open(log_path(cluster, node))?;
+    let mut log = OpenOptions::new().append(true).create(true).mode(0o600).open(log_path(cluster, node))?;
     // A log has everybody's SQL.
     log.set_permissions(fs::Permissions::from_mode(0o600))?;
+    if has_vanished(cluster, node) {
+        let message = format!("{ENDED_BY} SIGKILL, as for want of memory, or with its machine");
+        // The disk may be full.
+        _ = writeln!(log, "{}", serde_json::json!({"level": "ERROR", "message": message, "pid": node.pid}));
+    }
     let mut command = Command::new(std::env::current_exe()?);
     // In a group of its own, Ctrl-C in the terminal does not reach it.
     command.args(cluster.arguments(node)).process_group(0);

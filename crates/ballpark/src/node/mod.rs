@@ -5,6 +5,7 @@
 
 mod coordinator;
 mod credentials;
+mod ending;
 mod idle;
 mod member;
 mod oidc;
@@ -26,6 +27,7 @@ use tracing_subscriber::EnvFilter;
 
 pub use coordinator::{CoordinatorCommand, Layout};
 pub use credentials::{CredentialsCommand, FirstTokens, catalog_access};
+pub use ending::ENDED_BY;
 pub use member::{MemberCommand, answers_with_quorum};
 pub use worker::WorkerCommand;
 
@@ -131,6 +133,7 @@ fn start_logging(name: &str) {
     // A full disk must not also cost a panic over the line that reports it.
     logs.log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr).init();
     tracing::info!(node = name, version = env!("CARGO_PKG_VERSION"), pid = std::process::id(), "starting");
+    ending::log_fatal_signals();
 }
 
 fn announce_ready() {
@@ -148,7 +151,7 @@ async fn until_stopped(
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut node = std::pin::pin!(node);
     tokio::select! {
-        ended = &mut node => return ended,
+        ended = &mut node => return ended.and(Err(Error::bug("this node's work has ended, though nobody stopped it"))),
         never = idle::return_memory(keep_freed) => match never {},
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}

@@ -62,9 +62,11 @@ impl WorkerCommand {
     }
 
     /// A coordinator or a catalog member may share the machine. Where its cores are few or its workers many, the threads that compute would
-    /// leave those too little to answer a burst of queries in time. Call this before any thread starts, so that all inherit it.
+    /// leave those too little to answer a burst of queries in time. Call this before any thread starts, so that all inherit it
+    /// but the one for pulses.
     pub fn give_way_to_other_nodes(&self) {
         if cores() <= FEW_CORES || self.crowded {
+            ballpark_transport::start_pulse_thread();
             // SAFETY: it takes and returns plain integers.
             unsafe { nix::libc::nice(NICENESS) };
         }

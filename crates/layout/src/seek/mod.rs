@@ -151,11 +151,7 @@ impl Seeking {
     /// For a worker that computes on so many threads.
     pub fn new(threads: usize) -> Self {
         let proofs = Cache::builder().time_to_idle(FORGET_PROOFS_AFTER).build();
-        Self {
-            proofs,
-            reserved: Pool::new((threads / 2).max(LEAST_RESERVED)),
-            batches: Batches::default(),
-        }
+        Self { proofs, reserved: Pool::new((threads / 2).max(LEAST_RESERVED)), batches: Batches::default() }
     }
 }
 
@@ -379,8 +375,12 @@ impl<'a> Exchange<'a> {
             return Some(own);
         }
         let is_well = |holder: &&str| !passed_over.contains(holder) && !self.node.peers.is_silent(holder);
-        let well =
-            lot.holders.iter().map(String::as_str).filter(is_well).min_set_by_key(|it| self.node.peers.is_slow(it));
+        let well = lot
+            .holders
+            .iter()
+            .map(String::as_str)
+            .filter(is_well)
+            .min_set_by_key(|it| self.node.peers.is_slow(it));
         // This spreads the askers over a partition's holders. Each keeps to one, and so needs fewer links.
         well.get(xxh3_64(own.as_bytes()) as usize % well.len().max(1)).copied()
     }

@@ -34,7 +34,8 @@
 //! A small cluster would take minutes to drain the queue that showed it to be overloaded, and refuse everybody meanwhile.
 //! So while it sheds, a query that has waited very long for its first stage *steps aside* into the background.
 //!
-//! Queries that run on to exact are a second backlog under the same rule. Those that wait out an outage are in neither.
+//! Queries that run on to exact are a second backlog, which is only kept from growing. To cut it back would refuse analysts for
+//! minutes on a cluster that can serve them all. Those that wait out an outage are in neither.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -74,14 +75,10 @@ const COMPARE_EVERY: Duration = Duration::from_millis(200);
 /// A coordinator that takes longer to tell its backlog is taken to have none.
 const COMPARE_WITHIN: Duration = Duration::from_millis(500);
 
-/// How many places each served query takes with it, until the backlog is short. One of runs to exact is cut back
-/// slowly, since analysts would otherwise be refused for all the time that it took to drain.
-const URGENT_DESCENT: f64 = 1.0;
-const BACKGROUND_DESCENT: f64 = 0.2;
-
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Class {
     /// An analyst is waiting for it.
+    #[default]
     Urgent,
     Background,
 }
@@ -103,6 +100,7 @@ enum Room {
 /// The queries of one class. It reads no clock, so that its tests are scripts.
 #[derive(Default)]
 struct Backlog {
+    class: Class,
     here: Lengths,
     /// Of the other coordinators together, when they were last asked.
     elsewhere: Report,
@@ -140,19 +138,21 @@ fn counted_against(user: User, lengths: &Lengths) -> usize {
 }
 
 struct Shedding {
-    /// It starts at the length of the user's backlog, and descends.
-    places: f64,
+    /// It starts at the length of the user's backlog, and each urgent query that is served takes its place with it.
+    places: usize,
     last_refusal: Instant,
 }
 
 impl Backlog {
     fn room_for(&mut self, user: User, now: Instant) -> Room {
         self.observe(now);
-        let recent = self.served.len() - self.served.partition_point(|&left| now - left > HORIZON);
+        // Queries that take longer than this even on an idle cluster would be refused for ever.
+        let horizon = if self.class == Class::Urgent { HORIZON } else { LONGEST_WAIT };
+        let recent = self.served.len() - self.served.partition_point(|&left| now - left > horizon);
         let (own, affordable) = (self.of(user), FEWEST.max(recent / self.shedding.len().max(1)));
         let is_refused = own >= affordable
             && match self.shedding.get(&user) {
-                Some(shedding) => own >= shedding.places as usize,
+                Some(shedding) => own >= shedding.places,
                 None => self.refused_elsewhere.contains_key(&user) || self.is_overloaded_by(user, now),
             };
         if is_refused {
@@ -174,7 +174,7 @@ impl Backlog {
         let own = self.of(user);
         let begin = || {
             tracing::warn!(waiting = own, "overloaded, and refusing some queries");
-            Shedding { places: own as f64, last_refusal: now }
+            Shedding { places: own, last_refusal: now }
         };
         self.shedding.entry(user).or_insert_with(begin).last_refusal = now;
     }
@@ -215,13 +215,15 @@ impl Backlog {
         Report { lengths: self.here.clone(), served: self.served.len() }
     }
 
-    fn serve(&mut self, user: User, descent: f64, now: Instant) {
+    fn serve(&mut self, user: User, now: Instant) {
         self.served.push_back(now);
-        self.descend(user, descent);
+        if self.class == Class::Urgent {
+            self.descend(user);
+        }
     }
 
-    fn descend(&mut self, user: User, descent: f64) {
-        self.shedding.entry(user).and_modify(|shedding| shedding.places -= descent);
+    fn descend(&mut self, user: User) {
+        self.shedding.entry(user).and_modify(|shedding| shedding.places = shedding.places.saturating_sub(1));
     }
 
     fn observe(&mut self, now: Instant) {
@@ -249,8 +251,13 @@ pub(super) struct Applicant {
 }
 
 /// A backlog for each class.
-#[derive(Default)]
 pub(super) struct Admission(Mutex<[Backlog; 2]>);
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self([Class::Urgent, Class::Background].map(|class| Backlog { class, ..Backlog::default() }).into())
+    }
+}
 
 impl Admission {
     /// `may_leave` says that the client has other coordinators to turn to.
@@ -362,7 +369,7 @@ impl Ticket {
             && self.admission.0.lock()[Class::Urgent as usize].shedding.contains_key(&self.user);
         if is_due {
             // It takes its place with it, or the queue would fill again.
-            self.admission.0.lock()[Class::Urgent as usize].descend(self.user, URGENT_DESCENT);
+            self.admission.0.lock()[Class::Urgent as usize].descend(self.user);
             self.move_to(Class::Background);
         }
         is_due
@@ -390,8 +397,7 @@ impl Ticket {
         let backlog = &mut self.admission.0.lock()[self.class as usize];
         backlog.add(self.user, -isize::from(!self.is_held_up));
         if std::mem::take(&mut self.is_served) {
-            let descent = if self.class == Class::Urgent { URGENT_DESCENT } else { BACKGROUND_DESCENT };
-            backlog.serve(self.user, descent, Instant::now());
+            backlog.serve(self.user, Instant::now());
         }
     }
 }
@@ -460,12 +466,11 @@ mod tests {
     struct Script {
         backlog: Backlog,
         now: Instant,
-        descent: f64,
     }
 
     impl Script {
-        fn new(descent: f64) -> Self {
-            Self { backlog: Backlog::default(), now: Instant::now(), descent }
+        fn new(class: Class) -> Self {
+            Self { backlog: Backlog { class, ..Backlog::default() }, now: Instant::now() }
         }
 
         /// In each tick so many queries come, and so many are served. Returns how many were refused.
@@ -476,7 +481,7 @@ mod tests {
                 refused += self.ask(BOT, arrivals);
                 for _ in 0..capacity.min(self.backlog.of(BOT)) {
                     self.backlog.add(BOT, -1);
-                    self.backlog.serve(BOT, self.descent, self.now);
+                    self.backlog.serve(BOT, self.now);
                 }
             }
             refused
@@ -498,21 +503,21 @@ mod tests {
 
     #[test]
     fn all_the_analysts_are_queued_however_slowly_they_are_served() {
-        let mut script = Script::new(URGENT_DESCENT);
+        let mut script = Script::new(Class::Urgent);
         assert_eq!(script.play(1, 200, 0) + script.play(600, 0, 0), 0);
         assert_eq!(script.play(600, 1, 1), 0, "each that is served asks again at once");
     }
 
     #[test]
     fn a_larger_burst_is_queued_as_far_as_it_can_be_served() {
-        let mut script = Script::new(URGENT_DESCENT);
+        let mut script = Script::new(Class::Urgent);
         assert_eq!(script.play(2, 50, 50) + script.play(10, 100, 50) + script.play(100, 1, 50), 0);
-        assert_eq!(Script::new(URGENT_DESCENT).play(1, 2000, 1), 2000 - LONGEST_QUEUE);
+        assert_eq!(Script::new(Class::Urgent).play(1, 2000, 1), 2000 - LONGEST_QUEUE);
     }
 
     #[test]
     fn one_users_burst_gets_nobody_else_refused() {
-        let mut script = Script::new(URGENT_DESCENT);
+        let mut script = Script::new(Class::Urgent);
         assert!(script.play(50, 500, 1) > 0);
         assert_eq!(script.ask(ADA, 200), 0);
         script.play(50, 500, 1);
@@ -522,7 +527,7 @@ mod tests {
     #[test]
     fn the_bursts_of_many_users_are_bounded_together() {
         for (users, each) in [(250, 8), (100, 20), (8, 250)] {
-            let mut script = Script::new(URGENT_DESCENT);
+            let mut script = Script::new(Class::Urgent);
             (0..users * each).for_each(|query| _ = script.ask(query % users, 1));
             assert!((LONGEST_QUEUE..2 * LONGEST_QUEUE).contains(&script.backlog.length()));
         }
@@ -544,7 +549,7 @@ mod tests {
 
     #[test]
     fn overload_is_shed_without_idling_and_leaves_little_behind() {
-        let mut script = Script::new(URGENT_DESCENT);
+        let mut script = Script::new(Class::Urgent);
         script.play(300, 6, 2);
         assert_eq!(script.play(300, 6, 2), 300 * 4, "it admits just what it serves");
         assert!((FEWEST..=64).contains(&script.backlog.length()));
@@ -555,7 +560,7 @@ mod tests {
 
     #[test]
     fn the_other_coordinators_queues_count() {
-        let mut script = Script::new(URGENT_DESCENT);
+        let mut script = Script::new(Class::Urgent);
         assert_eq!(script.play(1, 100, 0) + script.play(50, 1, 1), 0);
         script.backlog.elsewhere.lengths = [(BOT, 200)].into();
         assert!(script.play(50, 1, 1) > 0);
@@ -563,7 +568,7 @@ mod tests {
 
     #[test]
     fn a_coordinator_that_starts_in_an_overload_does_not_queue_all_that_the_others_refuse() {
-        let mut script = Script::new(URGENT_DESCENT);
+        let mut script = Script::new(Class::Urgent);
         for _ in 0..100 {
             script.backlog.hear_refused([BOT].into(), script.now);
             script.play(1, 5, 1);
@@ -572,12 +577,27 @@ mod tests {
     }
 
     #[test]
-    fn runs_to_exact_are_cut_back_while_most_are_still_admitted() {
-        let mut script = Script::new(BACKGROUND_DESCENT);
+    fn runs_to_exact_are_bounded_and_only_their_excess_is_refused() {
+        let mut script = Script::new(Class::Background);
         script.play(200, 3, 1);
-        let before = script.backlog.length();
-        assert!((78..=82).contains(&(300 - script.play(100, 3, 1))));
-        assert!(script.backlog.length() < before);
+        assert_eq!(script.play(100, 3, 1), 200);
+        assert!(script.backlog.length() <= LONGEST_QUEUE);
+    }
+
+    #[test]
+    fn a_full_backlog_of_runs_to_exact_refuses_nobody_once_the_cluster_keeps_up() {
+        let mut script = Script::new(Class::Background);
+        assert!(script.play(200, 3, 1) > 0);
+        let at_nine_tenths = |_| script.play(1, 0, 1) + script.play(9, 1, 1);
+        assert_eq!((0..300).map(at_nine_tenths).sum::<usize>(), 0);
+    }
+
+    #[test]
+    fn runs_to_exact_that_take_five_seconds_each_do_not_keep_an_overload_going() {
+        let mut script = Script::new(Class::Background);
+        script.play(100, 1, 1);
+        script.backlog.refuse(BOT, script.now);
+        assert_eq!(script.play(1, 50, 1) + script.play(100, 1, 1), 0);
     }
 
     #[test]

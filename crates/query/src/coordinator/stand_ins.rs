@@ -95,9 +95,8 @@ impl StandIns {
             return;
         }
         let most_slow = (newest.workers.len() / WORKERS_FOR_EACH_SLOW).max(1);
-        let long_slow = [SPARE_AFTER, SPARE_BESIDE_TWO_AFTER].map(|time| {
-            if slow.len() <= most_slow { starved_for(time) } else { [].into() }
-        });
+        let long_slow = [SPARE_AFTER, SPARE_BESIDE_TWO_AFTER]
+            .map(|time| if slow.len() <= most_slow { starved_for(time) } else { [].into() });
         // Twice what the slow workers hold with two copies, since partitions are spread unevenly.
         let most_spares = 4 * of as usize * most_slow / newest.workers.len().max(1);
         let most = (of as usize / PARTITIONS_FOR_EACH).max(2);
