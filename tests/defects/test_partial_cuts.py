@@ -1,7 +1,9 @@
 """A coordinator that has lost some of the workers, while another reaches them all."""
 
 import socket
+import time
 
+import pytest
 from harness import Refused, eventually
 from test_liveness import cut  # noqa: F401
 
@@ -21,6 +23,16 @@ def test_an_export_is_sent_to_the_coordinator_that_reaches_every_copy(cut, up): 
         return False
 
     eventually(is_sent_away, seconds=30)
+
+
+@pytest.mark.speed
+def test_N35_a_coordinator_that_still_reaches_most_workers_lets_its_clients_go_within_3_s(cut, up):  # noqa: F811
+    cluster = up("--workers 8 --copies 1 --coordinators 2 --partitions 32 --layout fixed")
+    cluster.load("t", "SELECT i AS id, i % 100 AS kind FROM range(1000000) r(i)", "--shard-key id")
+    cut(cluster, ["coordinator-0"], ["worker-2"])
+    began = time.monotonic()
+    assert cluster.failure("SELECT SUM(kind) FROM t")["code"] == "cut_off"
+    assert time.monotonic() - began < 3
 
 
 def test_a_load_soon_fails_on_a_coordinator_that_no_worker_can_call(up):

@@ -11,7 +11,8 @@
 //! | that none of them does | wait | wait |
 //!
 //! A worker that comes back is heard by one coordinator before the others, and a very slow one by each now and then. So while
-//! most workers are in reach, one counts only once another coordinator has been ahead with it for a few seconds.
+//! most workers are in reach, one counts only once another coordinator has been ahead with it for a few seconds, or if the
+//! path to it is found broken after that one has reached it.
 //!
 //! While many workers answer late, it is an overload, and every coordinator sees the same. Moving a query would add to it.
 //!
@@ -30,6 +31,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +42,8 @@ const SAMPLE: usize = 16;
 const PING_WITHIN: Duration = Duration::from_millis(400);
 /// It is also the least that a survey takes, by when a worker that had only just come back has been heard here too.
 const REPLY_WITHIN: Duration = Duration::from_millis(700);
+/// Two tries fit in a survey.
+const CONNECT_WITHIN: Duration = Duration::from_millis(350);
 const FRESH_FOR: Duration = Duration::from_millis(100);
 /// When an outage ends, one coordinator's links may take this much longer than another's to be made again.
 const RECONNECTING: Duration = Duration::from_secs(3);
@@ -157,8 +161,15 @@ impl Replication {
             return Verdict::Stay;
         }
         let sample = workers().choose_multiple(&mut rand::rng(), SAMPLE);
-        let (answering, replies, ()) =
-            tokio::join!(self.answering(&sample), self.ask_others_to(&silent), sleep(REPLY_WITHIN));
+        let comparing = async {
+            let replies = self.ask_others_to(&silent).await;
+            let reached = replies.iter().flatten().flatten().unique().cloned();
+            let broken = join_all(reached.map(with_a_broken_path).collect_vec()).await;
+            (replies, broken)
+        };
+        let (answering, (replies, broken), ()) =
+            tokio::join!(self.answering(&sample), comparing, sleep(REPLY_WITHIN));
+        let is_path_broken = broken.iter().flatten().any(|worker| self.peers.is_silent(worker));
 
         let answering_count = answering.len();
         let reaches_most = 2 * answering_count > sample.len();
@@ -173,7 +184,7 @@ impl Replication {
             .into_iter()
             .map(since)
             .min()
-            .is_some_and(|since| !reaches_most || since.elapsed() > RECONNECTING);
+            .is_some_and(|since| !reaches_most || is_path_broken || since.elapsed() > RECONNECTING);
         if replies.iter().all(|reply| reply.as_ref().is_some_and(Vec::is_empty)) && !reaches_most {
             *outage_confirmed = Some(Instant::now());
         }
@@ -214,4 +225,11 @@ impl Replication {
         };
         join_all(addresses.iter().map(ping)).await.into_iter().flatten().collect()
     }
+}
+
+/// The worker, if new connections to it get no word. Those wait out no pause that an earlier cut has left, and its kernel
+/// takes them however slow it is.
+async fn with_a_broken_path(worker: String) -> Option<String> {
+    let is_unanswered = async || timeout(CONNECT_WITHIN, TcpStream::connect(&worker)).await.is_err();
+    (is_unanswered().await && is_unanswered().await).then_some(worker)
 }

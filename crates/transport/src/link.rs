@@ -377,8 +377,7 @@ impl Link {
                 () = self.tick() => None,
             };
             let is_heard = reply.unwrap_or_else(|| self.traffic().received != received);
-            // A node that comes back after longer was truly away.
-            if is_heard && !was_silent && (SILENT_AFTER..CALL_PATIENCE).contains(&quiet) {
+            if is_heard && !was_silent && (SILENT_AFTER..self.away_after()).contains(&quiet) {
                 let peers = self.origin.open_links.load(Relaxed);
                 self.origin.budget.note_late(&self.address, peers, Instant::now().into_std());
             }
@@ -392,6 +391,11 @@ impl Link {
             }
         }
         false
+    }
+
+    /// A node that comes back after longer was not late, but truly away.
+    fn away_after(&self) -> Duration {
+        if self.origin.budget.is_overloaded(Instant::now().into_std()) { CALL_PATIENCE } else { REDIAL_AFTER }
     }
 
     fn silent_after(&self) -> Duration {

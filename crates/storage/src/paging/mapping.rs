@@ -14,7 +14,7 @@ use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use memmap2::Mmap;
 use nix::libc;
-use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, raise, sigaction};
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 
 /// The start and length of each mapping. The handler may wait for this lock: a fault is raised in the thread
 /// that caused it, and no thread reads a mapping while it holds the lock.
@@ -64,8 +64,8 @@ fn mapped() -> MutexGuard<'static, BTreeMap<usize, usize>> {
     MAPPED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// On return the faulting read is tried again. A fault anywhere else then ends the process as usual.
-extern "C" fn blank_out(_: c_int, fault: *mut libc::siginfo_t, _: *mut c_void) {
+/// On return the faulting read is tried again. A fault anywhere else is left to the earlier handler.
+extern "C" fn blank_out(signal: c_int, fault: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes a valid description of the fault.
     let address = unsafe { (*fault).si_addr() }.addr();
     let nearest = mapped().range(..=address).next_back().map(|(&start, &length)| (start, length));
@@ -75,10 +75,11 @@ extern "C" fn blank_out(_: c_int, fault: *mut libc::siginfo_t, _: *mut c_void) {
         address - start < length
             && unsafe { libc::mmap(start as _, length, libc::PROT_READ, zeros, -1, 0) } != libc::MAP_FAILED
     });
-    if !blanked && let Ok(earlier) = &*HANDLER {
-        // SAFETY: it puts back what was there, and may be called from a handler.
-        _ = unsafe { sigaction(Signal::SIGBUS, earlier) };
-        _ = raise(Signal::SIGBUS);
+    match HANDLER.map(|earlier| earlier.handler()) {
+        _ if blanked => {}
+        Ok(SigHandler::SigAction(earlier)) => earlier(signal, fault, context),
+        // SAFETY: it restores the default, and may be called from a handler.
+        _ => _ = unsafe { libc::signal(signal, libc::SIG_DFL) },
     }
 }
 
