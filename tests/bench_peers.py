@@ -22,7 +22,9 @@ def count_signs(cluster: LocalCluster) -> dict[str, int]:
 def count_verdicts(cluster: LocalCluster) -> Counter[tuple[str, str, str]]:
     """By the worker, its finding, and whose word it is."""
     lines = [line for node in cluster.nodes for line in cluster.log(node).splitlines() if "node is slow" in line]
-    return Counter((it["address"], it["finding"], "told" if it["is_hearsay"] else "seen") for it in map(json.loads, lines))
+    return Counter(
+        (it["address"], it["finding"], "told" if it["is_hearsay"] else "seen") for it in map(json.loads, lines)
+    )
 
 
 def count_connections(cluster: LocalCluster) -> int:
@@ -45,7 +47,8 @@ def bench(cluster: LocalCluster, options: argparse.Namespace) -> None:
         slowing.terminate()
     print({sign: count - before[sign] for sign, count in count_signs(cluster).items()})
     print(dict(count_verdicts(cluster)))
-    print(f"{sum(it < len(workers) for it in up)} of {len(up)} readings had a worker down, and the worst had {min(up)} up")
+    short = sum(it < len(workers) for it in up)
+    print(f"{short} of {len(up)} readings had a worker down, and the worst had {min(up)} up")
     print(f"{cluster.cpu() - cpu:.0f} core-s, and at most {connections} connections")
 
 

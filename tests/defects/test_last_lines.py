@@ -22,7 +22,12 @@ def test_N16_a_node_names_the_signal_that_ends_it_and_its_sender(up):
         os.kill(pid := cluster.nodes["worker-0"]["pid"], number)
         eventually(lambda: not cluster.alive("worker-0"))
         cluster.start("worker-0")
-        assert endings(cluster, "worker-0")[-1] == {"level": "ERROR", "message": f"ended by {number.name}", "pid": pid, "sender": os.getpid()}
+        assert endings(cluster, "worker-0")[-1] == {
+            "level": "ERROR",
+            "message": f"ended by {number.name}",
+            "pid": pid,
+            "sender": os.getpid(),
+        }
     assert len(endings(cluster, "worker-0")) == len(SIGNALS)
 
 
