@@ -176,10 +176,7 @@ def test_a_renewal_gives_no_lost_group_back(provider: Provider, url: str) -> Non
     provider.refresh_token = provider.repeated = None
 
 
-LENDS_ON = pytest.mark.xfail(strict=True, raises=PermissionError, reason="a provider refuses alike one who logged out")
-
-
-@pytest.mark.parametrize("way", ["session", "nologin", pytest.param("view", marks=LENDS_ON)])
+@pytest.mark.parametrize("way", ["session", "nologin", "view"])
 def test_W31_W33_somebody_whom_the_provider_has_disabled_loses_their_groups(
     provider: Provider, url: str, way: str
 ) -> None:
@@ -191,6 +188,8 @@ def test_W31_W33_somebody_whom_the_provider_has_disabled_loses_their_groups(
     reader, table = sign_in(provider, url, ADA, {})["token"], f"pay_by_{way}"
     for sql in ("CREATE TABLE {} AS SELECT 1 AS x", "REVOKE SELECT ON {} FROM PUBLIC", "GRANT SELECT ON {} TO hr"):
         assert ask(admin, sql.format(table))
+    if way == "nologin":
+        assert ask(admin, f'GRANT SELECT ON {table} TO "nologin@example.com"')
     provider.refresh_token = way
     cy = sign_in(provider, url, {**ADA, "email": f"{way}@example.com", "groups": ["pricing", "hr"]}, {})["token"]
     assert ask(cy, f"CREATE VIEW shared_{table} AS SELECT x FROM {table}")
@@ -199,10 +198,8 @@ def test_W31_W33_somebody_whom_the_provider_has_disabled_loses_their_groups(
         assert time.monotonic() < deadline
         time.sleep(0.1)
     token, name = (cy, table) if way == "session" else (reader, f"shared_{table}")
-    if way == "view" and all(ask(token, f"SELECT x FROM {name}") for _ in range(20)):
-        raise PermissionError(f"{name} can still be read")
     if way == "nologin":
-        # The provider refuses alike an author who has only gone home, so the view lends until an admin says otherwise.
+        # The provider refuses alike an author who has only gone home, so a grant to their name lends until an admin ends it.
         assert ask(token, f"SELECT x FROM {name}")
         assert ask(admin, 'ALTER USER "nologin@example.com" NOLOGIN')
         assert not ask(token, f"SELECT x FROM {name}")
@@ -210,6 +207,9 @@ def test_W31_W33_somebody_whom_the_provider_has_disabled_loses_their_groups(
     while ask(token, f"SELECT x FROM {name}"):
         assert time.monotonic() < deadline, f"{name} can still be read"
         time.sleep(0.1)
+    if way == "view":
+        sign_in(provider, url, {**ADA, "email": "view@example.com", "groups": ["pricing", "hr"]}, {})
+        assert ask(token, f"SELECT x FROM {name}")
 
 
 def is_known(url: str, token: str) -> bool:

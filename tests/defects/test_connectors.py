@@ -180,7 +180,6 @@ def test_KB04_a_limit_on_a_group_with_capitals_holds_or_is_refused(cluster: Clus
     assert is_shut_out_or_refused("dee", "Contractors")
 
 
-@open_bug("KB05: a load from Python takes the defaults that an export has in its columns' metadata")
 def test_KB05_a_table_that_is_loaded_from_an_export_has_no_hidden_default(cluster: Cluster, tmp_path: Path) -> None:
     cluster.sql("CREATE TABLE fees (id BIGINT, fee BIGINT DEFAULT 5)")
     cluster.sql("INSERT INTO fees VALUES (1, 7)")

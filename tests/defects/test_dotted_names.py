@@ -1,6 +1,5 @@
 """Tables in `public` whose own names have a dot, as earlier releases' loads made them."""
 
-import pytest
 from test_clients_and_rights import ONE, attempt, run, user
 
 
@@ -12,7 +11,6 @@ def test_a_backup_with_both_orders_and_public_dot_orders_is_restored_whole(up):
     assert [empty.sql(f'SELECT id FROM "{name}"') for name in ("public.orders", "orders")] == [[[1]], [[2]]]
 
 
-@pytest.mark.xfail(reason="KE05: the dropped table's name comes to have the new schema's grants")
 def test_KE05_an_undrop_opens_no_table_of_a_closed_public_whose_schema_was_made_since(up):
     cluster = up(ONE)
     ada = user(cluster, "ada")

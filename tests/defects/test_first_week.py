@@ -241,9 +241,10 @@ def test_JU17_a_table_is_restored_by_the_name_that_sql_has_for_it(up, tmp_path, 
     assert cluster.sql("SELECT lane FROM last_night") == [[1]]
 
 
-@pytest.mark.xfail(reason="JB05")
 def test_JB05_the_history_calls_a_large_delete_a_delete(up):
     cluster = up(ONE)
     cluster.load("t", "SELECT i AS id FROM range(19990) r(i)")
     cluster.sql("DELETE FROM t WHERE id < 15000")
-    assert "delete" in max(cluster.sql("DESCRIBE HISTORY t"), key=lambda version: version[0])
+    cluster.sql("UPDATE t SET id = -id WHERE id < 19000")
+    latest = [version[3:] for version in cluster.sql("DESCRIBE HISTORY t")[:2]]
+    assert latest == [["update", 4990, 4000], ["delete", 4990, 15000]]

@@ -94,10 +94,7 @@ def test_KF06_an_instant_can_be_selected_over_flight_sql(up, kind):
         assert [moment.hour for (moment,) in cursor.fetchall()] == [5]
 
 
-@pytest.mark.parametrize(
-    "clause",
-    ["", pytest.param(" WITH (NOLOCK)", marks=pytest.mark.xfail(reason="KF07: it is judged as a new statement"))],
-)
+@pytest.mark.parametrize("clause", ["", " WITH (NOLOCK)", " FOR UPDATE"])
 def test_KF07_an_earlier_releases_view_comes_back_from_a_backup(up, tmp_path, clause):
     """No view can be given the clause any more, so the list is edited to what an earlier release would have saved."""
     original, folder = up(SMALL), tmp_path / "backup"

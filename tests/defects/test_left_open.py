@@ -12,7 +12,6 @@ from test_restores_of_forgotten_tables import cluster, drop_and_forget, is_read_
 from test_taking_back import ROWS, feed
 
 
-@open_bug("N01: with no transaction's id, a row that passes through an occupied key takes the other row with it")
 def test_N01_a_feed_with_no_transaction_ids_loses_no_row(up):
     def rows_after(source):
         copy = up(ONE)
@@ -28,7 +27,6 @@ def test_N01_a_feed_with_no_transaction_ids_loses_no_row(up):
     assert rows_after(lambda _: {"connector": "postgresql"}) == [[1, 10]]
 
 
-@open_bug("KB19: only the early rows of three files are looked for")
 def test_KB19_sync_does_not_double_a_copy_that_lacks_the_early_rows(up, tmp_path):
     copies, folder = up(ONE), tmp_path / "files"
     folder.mkdir()
@@ -44,7 +42,6 @@ def test_KB19_sync_does_not_double_a_copy_that_lacks_the_early_rows(up, tmp_path
     assert has_no_row_twice("late", "id BETWEEN 770 AND 772")
 
 
-@open_bug("PC10: an empty iterator and one run are the same on the wire")
 def test_PC10_executemany_of_an_empty_iterator_inserts_nothing(up):
     target = up(ONE)
     target.sql("CREATE TABLE t (id BIGINT)")
@@ -58,7 +55,6 @@ def test_PC10_executemany_of_an_empty_iterator_inserts_nothing(up):
     assert target.sql(ROWS) == [[1]]
 
 
-@open_bug("a name that was closed since the backup may have been the forgotten table's")
 def test_a_restore_is_not_closed_by_an_unrelated_table(cluster):  # noqa: F811
     cluster.sql("CREATE TABLE lanes AS SELECT 1 AS id")
     cluster.run("backup", cluster.backup)

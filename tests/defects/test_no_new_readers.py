@@ -150,7 +150,6 @@ def test_copies_at_one_moment_do_not_each_take_the_rest_of_a_quota(up):
         assert sum(pool.map(copy, range(6))) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="N13: see docs/known-issues.md")
 def test_a_grant_opens_no_row_that_was_deleted_before_it(cluster):
     cluster.sql("REVOKE SELECT ON pay FROM PUBLIC")
     version = cluster.last("SELECT 1")["snapshot"]

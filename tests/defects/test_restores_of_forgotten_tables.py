@@ -23,7 +23,6 @@ def is_read_once_restored(cluster, table, name):
     return attempt(cluster, f"SELECT * FROM {name}", cluster.ada) is not None
 
 
-@pytest.mark.xfail(reason="KE09: a name that was closed before the backup is not among those that bind the restore")
 def test_KE09_a_restore_does_not_open_a_table_that_was_renamed_to_a_name_that_was_closed_already(cluster):
     run(cluster, "CREATE TABLE pay AS SELECT 9000 AS amount", "CREATE TABLE wages AS SELECT 0 AS amount")
     cluster.sql("REVOKE SELECT ON wages FROM PUBLIC")
@@ -34,3 +33,15 @@ def test_KE09_a_restore_does_not_open_a_table_that_was_renamed_to_a_name_that_wa
     assert not is_read_once_restored(cluster, "pay", "apart.control")
     drop_and_forget(cluster, "wages")
     assert not is_read_once_restored(cluster, "pay", "pay")
+
+
+def test_a_forgotten_table_is_followed_through_its_renamings_after_a_restart(cluster):
+    run(cluster, "CREATE TABLE pay AS SELECT 9000 AS amount", "CREATE TABLE lanes AS SELECT 1 AS id")
+    cluster.run("backup", cluster.backup)
+    run(cluster, "ALTER TABLE pay RENAME TO a", "ALTER TABLE a RENAME TO b", "REVOKE SELECT ON b FROM PUBLIC")
+    cluster.sql("ALTER TABLE lanes RENAME TO routes")
+    drop_and_forget(cluster, "b")
+    drop_and_forget(cluster, "routes")
+    cluster.manage("down")
+    cluster.manage("up")
+    assert [is_read_once_restored(cluster, name, name) for name in ("pay", "lanes")] == [False, True]

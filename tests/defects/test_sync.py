@@ -431,3 +431,18 @@ def test_an_upsert_that_fails_adds_no_column(up):
     assert cluster.sql("SELECT * FROM t ORDER BY id") == [[1, 1], [2, 2]]
     cluster.run(*flags, input="id,n,note\n1,5,a\n3,6,b\n")
     assert cluster.sql("SELECT * FROM t ORDER BY id") == [[1, 5, "a"], [2, 2, None], [3, 6, "b"]]
+
+
+def test_a_copy_that_has_only_a_late_row_of_any_type_is_not_synced_again(up, tmp_path):
+    cluster, folder = up("--workers 1 --copies 1"), tmp_path / "files"
+    folder.mkdir()
+    values = """i AS id, i / 7 AS share, CAST(i / 8 AS DECIMAL(9, 3)) AS fee, 'it''s ' || i AS note, NULL::INT AS gap,
+        DATE '2026-01-01' + i::INT AS day, TIMESTAMPTZ '2026-01-01 10:00:00+02' + to_seconds(i) AS seen, [i] AS tags,
+        i % 2 = 0 AS is_even, TIME '12:30' AS opens"""
+    cluster.duckdb.execute(f"COPY (SELECT {values} FROM range(1000) r(i)) TO '{folder}/a.parquet'")
+    cluster.run("sync", "t", folder)
+    cluster.sql("CREATE TABLE late AS SELECT * FROM t WHERE id = 771")
+    cluster.sql("CREATE TABLE other AS SELECT * REPLACE (-1::BIGINT AS id) FROM t WHERE id = 771")
+    assert "no record of any file" in cluster.run("sync", "late", folder, check=False).stderr
+    cluster.run("sync", "other", folder)
+    assert cluster.sql("SELECT (SELECT COUNT(*) FROM late), (SELECT COUNT(*) FROM other)") == [[1, 1001]]

@@ -77,7 +77,9 @@ def test_a_change_over_flight_sql_runs_once_for_each_row_of_parameters(up):
             cursor.executemany(f"INSERT INTO t VALUES ({value})", pa.table({"id": pa.array([], pa.int64())}))
         with pytest.raises(db.Error, match="one row at a time"):
             cursor.executemany("INSERT INTO t VALUES (2)", pa.table({"id": [1, 2, 3]}))
-        cursor.executemany("INSERT INTO t VALUES (3)", None)
+        with pytest.raises(db.Error, match="once or never"):
+            cursor.executemany("INSERT INTO t VALUES (3)", None)
+        cursor.execute("INSERT INTO t VALUES (3)")
         with pytest.raises(db.Error, match="more values"):
             cursor.execute("DELETE FROM t WHERE id NOT IN ($1)", [1, 2, 3])
     assert cluster.sql("SELECT id FROM t") == [[3]]
@@ -106,7 +108,8 @@ def test_PC10_executemany_of_an_empty_iterator_runs_no_change(up):
     options = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
     url = cluster.urls[0].replace("http", "grpc")
     with dbapi.connect(url, autocommit=True, db_kwargs=options) as db, db.cursor() as cursor:
-        for sql in "DELETE FROM t WHERE id = 1", "UPDATE t SET id = 2", "TRUNCATE t", "DROP TABLE t":
+        removals = "DELETE FROM t WHERE id = 1", "UPDATE t SET id = 2", "TRUNCATE t", "DROP TABLE t"
+        for sql in (*removals, "INSERT INTO t VALUES (2)"):
             with pytest.raises(db.Error, match="once or never"):
                 cursor.executemany(sql, iter([]))
         assert cluster.sql("SELECT id FROM t") == [[1]]

@@ -9,7 +9,8 @@
 use crate::access::Grantees;
 use crate::names::owner_of;
 use crate::{
-    Access, AccessChange, Change, GROUP, PUBLIC, SchemaChange, Snapshot, Timeline, USER, is_personal_to,
+    Access, AccessChange, Change, GROUP, PUBLIC, SchemaChange, Snapshot, Timeline, USER, all_tables_in,
+    is_personal_to, tombstones_owner,
 };
 use ballpark_error::{Code, Error, Result};
 
@@ -24,6 +25,10 @@ const LONGEST_DBT_NAME: usize = 63;
 fn is_made_of(name: &str, model: &str, suffix: &str) -> bool {
     let is_cut = || name.split_once('.').map_or(name, |(_, table)| table).chars().count() == LONGEST_DBT_NAME;
     name.strip_suffix(suffix).is_some_and(|stem| stem == model || is_cut() && model.starts_with(stem))
+}
+
+pub fn is_set_aside_by_dbt(name: &str, model: &str) -> bool {
+    is_made_of(name, model, SET_ASIDE)
 }
 
 /// A bare address is always that user, and any other bare name is at least that group.
@@ -76,7 +81,7 @@ impl Access {
     /// A table that is set aside, as `t` is to `t_old`, leaves its grants on that name, where no later REVOKE on `t` reaches them.
     /// So the next one narrows them. Any other name's grants may be meant for another table, and are left to an admin.
     fn narrowing_for(&self, old: &str, new: &str) -> Option<AccessChange> {
-        let is_set_aside = new.starts_with(old) || is_made_of(new, old, SET_ASIDE);
+        let is_set_aside = new.starts_with(old) || is_set_aside_by_dbt(new, old);
         let narrowing = AccessChange::Narrow([(new.into(), self.audience_of(old))].into());
         // Some names go by the grants of another.
         (is_set_aside && self.opens(old, new) && !self.after(&narrowing).opens(old, new)).then_some(narrowing)
@@ -144,8 +149,33 @@ impl Snapshot {
     /// The change of grants that must land before this entry.
     pub(crate) fn grants_before(&self, entry: &Change) -> Option<AccessChange> {
         entry.parts().iter().find_map(|part| match part {
+            Change::Schema(SchemaChange::Create { name, .. }) => self.keeping_dropped_out_of(name),
+            Change::Access(AccessChange::Restore(backup)) => {
+                backup.schemas().find_map(|it| self.keeping_dropped_out_of(it))
+            }
             Change::Access(change) => self.access.setting_public_apart(change),
             _ => renaming(part).and_then(|(old, new)| self.access.narrowing_for(old, new)),
+        })
+    }
+
+    /// A dropped table of `public` whose name has a dot would come back in a new schema of that name, and get its readers.
+    /// So the name is given those that it has as its own.
+    fn keeping_dropped_out_of(&self, schema: &str) -> Option<AccessChange> {
+        let (access, prefix) = (&self.access, format!("{schema}."));
+        let is_new = !access.readers.contains_key(&all_tables_in(schema));
+        let would_open = |name: &&str| {
+            let has_own = access.readers.contains_key(*name) || tombstones_owner(name).is_some();
+            is_new
+                && name.starts_with(&prefix)
+                && !has_own
+                && !is_within(&access.default_readers, access.readers_of(name))
+        };
+        let relations =
+            Vec::from_iter(self.past.timelines().map(Timeline::name).filter(would_open).map(String::from));
+        (!relations.is_empty()).then_some(AccessChange::Grant {
+            relations,
+            grantees: Vec::new(),
+            may_read: false,
         })
     }
 

@@ -796,7 +796,8 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
     let Snapshot { replicas, stashed_history, reckonings, people, access, past, .. } = snapshot;
     let since_18 = (snapshot.saved_masks(), &access.writers, snapshot.saved_zones(), &access.schemas);
-    let since_19 = (past.notes(), &lasting.descent, &lasting.statements);
+    let since_19 =
+        (past.notes(), &lasting.descent, &lasting.statements, &past.renamings, past.former_readers());
     compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past, since_19))
 }
 
@@ -841,6 +842,12 @@ fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
         snapshot.past.restore_notes(take(&mut rest)?);
         lasting.descent = take(&mut rest)?;
         lasting.statements = take(&mut rest)?;
+    }
+    if format >= 19 && !rest.is_empty() {
+        snapshot.past.renamings = take(&mut rest)?;
+        snapshot.past.restore_former_readers(take(&mut rest)?);
+    } else {
+        snapshot.past.renamings.forget_up_to(snapshot.version);
     }
     Ok((snapshot, lasting))
 }

@@ -73,7 +73,7 @@ pub use alteration::Alteration;
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, NO_TABLE, Placed};
 pub use ddl::{SchemaChange, TableReplacement};
-pub use exposure::{Source, is_within, narrowed};
+pub use exposure::{Source, is_set_aside_by_dbt, is_within, narrowed};
 pub use history::{Fingerprint, History, Receipt, RestoredReceipt};
 pub use located::{Located, LocatedSegment, SegmentSpec};
 pub use log::etcd::{Etcd, EtcdAccess};
@@ -87,9 +87,9 @@ pub use names::{
 pub use neighbours::Neighbours;
 pub use partition::SegmentList;
 pub use past::{
-    Action, Allowance, Belongings, Event, Forgetting, KeptFile, Moment, Past, Reading, Revert, RevertedTable,
-    Stamp, TableVersion, Timeline, agree_on_time, agreed_time, is_earlier_version, on_behalf_of,
-    without_version,
+    Action, Allowance, Belongings, Event, Forgetting, KeptFile, Moment, Past, Reading, Renamings, Revert,
+    RevertedTable, Stamp, TableVersion, Timeline, agree_on_time, agreed_time, is_earlier_version,
+    on_behalf_of, without_version,
 };
 pub use people::{Digest, People, PeopleChange, SignIn};
 pub use privileges::{Grants, Privilege, WriteGrant, Writers};

@@ -26,6 +26,14 @@ impl Reading {
         Ok(self.first_rows(vec![file])?.is_some())
     }
 
+    /// Whether any row that the load would take meets this condition too.
+    pub fn takes_any_where(&self, files: Vec<File>, condition: &str) -> Result<bool> {
+        let mut some = self.clone();
+        some.options.filter =
+            Some(format!("({}\n) AND {condition}", self.options.filter.as_deref().unwrap_or("TRUE")));
+        Ok(Arc::new(some).first_rows(files)?.is_some())
+    }
+
     /// For a few early rows of the first, the middle and the last file, SQL conditions that only their like meet.
     pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
         let from = |at: usize| self.conditions_of_first_rows(files[at..].to_vec());

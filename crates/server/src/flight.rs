@@ -320,17 +320,14 @@ fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Statu
 }
 
 /// ADBC sends an empty iterator of parameters just as it sends one run with none. Neither can be assumed of a change that
-/// may take rows away. Other drivers prepare every statement, and mean it.
+/// adds rows or takes any away. Other drivers prepare every statement, and mean it.
 fn require_meant(sql: &str, request: &Upload) -> Result<(), Error> {
     let agent = request.metadata().get("user-agent").and_then(|agent| agent.to_str().ok());
-    let words = Vec::from_iter(text::first_words(sql));
-    let has = |word: &str| words.iter().any(|it| it == word);
-    let only_adds = match text::verb(sql).as_str() {
-        "INSERT" => !has("UPDATE"),
-        "CREATE" => !has("REPLACE"),
+    let is_harmless = match text::verb(sql).as_str() {
+        "CREATE" => !text::first_words(sql).any(|word| word == "REPLACE"),
         _ => !text::changes_tables(sql),
     };
-    if only_adds || !agent.is_some_and(|agent| agent.contains("ADBC")) {
+    if is_harmless || !agent.is_some_and(|agent| agent.contains("ADBC")) {
         return Ok(());
     }
     let message = "ADBC sends a prepared change with no parameters alike whether it is to run once or never, so it was \

@@ -4,12 +4,13 @@
 //! A view stores the digest, so a change to what goes into it stops the views that are shared until each is replaced. It leaves
 //! out what may change without harm: types, the columns that only a `*` names, and all that is inside other views.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use ballpark_catalog::{PUBLIC_SCHEMA, stored_name};
 use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result as Planned;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, SubqueryAlias, TableScan};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -47,16 +48,48 @@ pub fn digest(plan: &LogicalPlan) -> Planned<u64> {
     Ok(xxh3_64(facts.iter().sorted().join("\n").as_bytes()))
 }
 
-/// Whether a plan reads a column of one of these names.
-pub fn uses_any(plan: &LogicalPlan, names: &BTreeSet<String>) -> Planned<bool> {
-    let is_one = |part: &Expr| {
-        Ok(matches!(part, Expr::Column(it) | Expr::OuterReferenceColumn(_, it) if names.contains(&it.name)))
-    };
-    let stop_at_one = |whole: &Expr| {
-        Ok(if whole.exists(is_one)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    };
-    Ok(!names.is_empty()
-        && plan.apply_with_subqueries(|node| node.apply_expressions(stop_at_one))? == TreeNodeRecursion::Stop)
+/// Names of columns, by the stored name of their table.
+pub type Reused = BTreeMap<String, BTreeSet<String>>;
+
+/// Whether a plan reads one of these columns. It first does so under the name of its table, or under an alias of that.
+pub fn uses_any(plan: &LogicalPlan, columns: &Reused) -> Planned<bool> {
+    let mut sought = HashSet::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(TableScan { table_name: name, .. })
+        | LogicalPlan::SubqueryAlias(SubqueryAlias { alias: name, .. }) = node
+        {
+            sought
+                .extend(passed_on(node, columns).into_iter().map(|it| (name.table().to_owned(), it.clone())));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mut is_used = false;
+    plan.apply_with_subqueries(|node| {
+        let is_one = |column: &Column| match &column.relation {
+            Some(table) => sought.contains(&(table.table().to_owned(), column.name.clone())),
+            None => node.inputs().iter().any(|input| passed_on(input, columns).contains(&&column.name)),
+        };
+        node.apply_expressions(|whole| {
+            is_used |= whole.exists(|it| {
+                Ok(matches!(it, Expr::Column(it) | Expr::OuterReferenceColumn(_, it) if is_one(it)))
+            })?;
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(is_used)
+}
+
+/// The names of those columns that come out of a node with no expression having named them.
+fn passed_on<'a>(node: &LogicalPlan, columns: &'a Reused) -> Vec<&'a String> {
+    match node {
+        LogicalPlan::TableScan(TableScan { table_name: it, .. }) => columns
+            .get(&stored_name(it.schema().unwrap_or(PUBLIC_SCHEMA), it.table()))
+            .into_iter()
+            .flatten()
+            .collect(),
+        LogicalPlan::Projection(_) => Vec::new(),
+        _ => node.inputs().into_iter().flat_map(|input| passed_on(input, columns)).collect(),
+    }
 }
 
 /// The columns that a node takes by their places, or by their names being alike.

@@ -48,7 +48,7 @@ pub struct Binding {
     /// Whether it names something, however indirectly, that has changed in a way that its own digest does not show.
     names_a_changed_one: bool,
     /// The names in its tables that have been given to other columns.
-    reused: BTreeSet<String>,
+    reused: meaning::Reused,
     /// The views that it reads, however indirectly.
     views: BTreeSet<String>,
 }
@@ -162,7 +162,7 @@ impl Expansions {
         };
         binding
             .reused
-            .extend(snapshot.tables.get(name).into_iter().flat_map(|it| origin.reused_names(it, snapshot)));
+            .extend(snapshot.tables.get(name).map(|it| (name.into(), origin.reused_names(it, snapshot))));
         let original = BTreeSet::from_iter(then);
         let kept = now.iter().filter(|name| original.contains(name));
         // With no digest, nothing tells whether a column that is gone or has moved mattered.

@@ -61,6 +61,12 @@ impl ColumnDefault {
         column
     }
 
+    /// The column, with no default.
+    pub fn taken_from(mut column: Field) -> Field {
+        column.metadata_mut().remove(METADATA_KEY);
+        column
+    }
+
     pub fn values(&self, data_type: &DataType, rows: usize) -> Result<ArrayRef> {
         let text: ArrayRef = Arc::new(StringViewArray::from_iter([self.text()]));
         Ok(take(&convert(&text, data_type)?, &UInt32Array::from_value(0, rows), None)?)

@@ -1,6 +1,7 @@
 //! Which table a name meant at some moment, and who may see that.
 //!
-//! Rights are those of the present. Whoever may read a table may read its earlier versions. Grants go by name, and a name's
+//! Rights are those of the present. Whoever may read a table may read its earlier versions, but for what was deleted before
+//! their grant. Grants go by name, and a name's
 //! grants may be meant for a new table, so one that has been dropped or replaced is seen only by those who could have dropped it.
 
 use std::sync::Arc;
@@ -193,6 +194,7 @@ impl Snapshot {
             let is_meant = timeline.names().all(|it| it == name) || self.is_only_bearer(name, timeline);
             match timeline.made_by(moment) {
                 Ok(made) if is_meant || timeline.name_at(made.version) == name => {
+                    self.require_former_reader(name, timeline, made.version)?;
                     return Ok(TableVersion { table_id, version: made.version });
                 }
                 Err(Some(ended)) if ended.action != Action::Drop && is_meant => {

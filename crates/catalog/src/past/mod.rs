@@ -7,6 +7,7 @@
 //! - `stamp`: who wrote an entry, and when.
 //! - `delta`: the way from a table back to an earlier version.
 //! - `lookup`: which table a name meant at some moment, and who may see it.
+//! - `readers`: who could read a table when each version ended, and `renamings`: the names that outlast its versions.
 //! - `revert`: the change that brings a version back.
 //! - `state`: what that does with each part of a table's state, and `ids`: with the ids of its loads.
 //! - `thinning`: which versions to forget.
@@ -14,6 +15,8 @@
 mod delta;
 mod ids;
 mod lookup;
+mod readers;
+mod renamings;
 mod revert;
 mod stamp;
 mod state;
@@ -29,6 +32,8 @@ use serde::{Deserialize, Serialize};
 use self::delta::Delta;
 pub(crate) use self::ids::Descent;
 pub use self::lookup::{Moment, TableVersion, is_earlier_version, without_version};
+use self::readers::FormerReaders;
+pub use self::renamings::Renamings;
 pub use self::revert::{Revert, RevertedTable};
 pub use self::stamp::{Reading, Stamp, agree_on_time, agreed_time, on_behalf_of};
 pub use self::state::Belongings;
@@ -41,6 +46,9 @@ pub struct Past {
     timelines: OrdMap<u64, Timeline>,
     /// That of the last entry that had one. Until there is one, nothing is kept.
     last_stamp: Option<Stamp>,
+    /// A checkpoint stores these at its end, since earlier ones lack them.
+    #[serde(skip)]
+    pub renamings: Renamings,
 }
 
 /// All that is kept of one table.
@@ -66,6 +74,9 @@ pub struct Timeline {
     /// A checkpoint stores these at its end, since format 18 lacks them.
     #[serde(skip)]
     notes: Notes,
+    /// And these.
+    #[serde(skip)]
+    former_readers: FormerReaders,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -127,6 +138,18 @@ impl Action {
 
 fn has_versions(name: &str) -> bool {
     !is_staging(name) && !is_temporary(name) && name != QUERY_HISTORY
+}
+
+/// How many of a table's rows an entry has deleted or updated, if plain statements have done all of that.
+fn matched_rows(entry: &Change, table_id: u64) -> Option<u64> {
+    let counts = entry.parts().iter().filter_map(|part| match part {
+        Change::Write(write) if write.table_id == table_id => {
+            let is_statement = write.rewrite.as_ref().is_some_and(|it| !it.is_empty());
+            Some((is_statement && write.publication.is_none()).then_some(write.receipt_rows))
+        }
+        _ => None,
+    });
+    counts.reduce(|all, count| Some(all? + count?))?
 }
 
 impl Past {
@@ -203,6 +226,7 @@ impl Past {
             while reckonings.get_min().is_some_and(|(version, _)| *version < needed) {
                 *reckonings = reckonings.without_min().1;
             }
+            timeline.former_readers = timeline.former_readers.split(&oldest).1;
             if timeline.is_dropped() && timeline.earlier.is_empty() {
                 self.timelines.remove(id);
             }
@@ -266,10 +290,20 @@ impl Timeline {
     }
 
     /// Takes in what an entry has made of the table, which is `None` if it has dropped it.
-    fn follow(&mut self, table: Option<&Arc<Table>>, has_other_keys: bool, version: u64, stamp: &Stamp) {
+    /// `matched` is how many rows its statements have changed, if that is known.
+    fn follow(
+        &mut self,
+        table: Option<&Arc<Table>>,
+        (has_other_keys, matched): (bool, Option<u64>),
+        version: u64,
+        stamp: &Stamp,
+    ) {
         let before = std::mem::replace(&mut self.present, table.cloned());
         let (delta, removed_rows) = Delta::between(before.as_deref(), table.map(Arc::as_ref));
         let rows = table.map_or(0, |table| table.rows());
+        // The rows that stay leave their segment too, if it is written again without the others.
+        let fewer = before.as_ref().map_or(0, |old| old.rows().saturating_sub(rows));
+        let removed_rows = matched.map_or(removed_rows, |it| removed_rows.min(it).max(fewer));
         let action = match (&before, table) {
             (_, None) => Some(Action::Drop),
             (None, _) => Some(Action::Restore),
@@ -309,10 +343,19 @@ impl Snapshot {
             return;
         };
         self.past.last_stamp = Some(stamp.clone());
-        let only_moves_copies = matches!(change, Change::Holders { .. });
-        if !is_first && self.tables.ptr_eq(&before.tables) {
-            return;
+        if is_first {
+            self.past.renamings.forget_up_to(self.version);
         }
+        let has_renamed = (is_first || !self.tables.ptr_eq(&before.tables))
+            && self.follow_tables(before, change, &stamp, format);
+        if has_renamed || !Arc::ptr_eq(&self.access, &before.access) {
+            self.keep_former_readers(before);
+        }
+    }
+
+    /// Says whether any has been renamed.
+    fn follow_tables(&mut self, before: &Self, change: &Change, stamp: &Stamp, format: u32) -> bool {
+        let (only_moves_copies, mut has_renamed) = (matches!(change, Change::Holders { .. }), false);
         // A table's deleted keys are a part of each of its versions. Up to format 18 they made none by themselves.
         let has_other_keys =
             if format >= 19 { self.owners_of_changed_tombstones(before) } else { HashSet::new() };
@@ -330,9 +373,12 @@ impl Snapshot {
                         let mut others = timelines.iter().filter(|(id, _)| **id != table.id);
                         let has_used_name = others.any(|(_, it)| it.has_been_called(&table.name));
                         timelines[&table.id].notes.has_used_name = has_used_name;
+                        self.past.renamings.note(&timelines[&table.id].name, &table.name, version);
+                        has_renamed = true;
                     }
                     let timeline = &mut timelines[&table.id];
-                    timeline.follow(Some(table), has_other_keys, version, &stamp);
+                    let matched = matched_rows(change, table.id).filter(|_| format >= 19);
+                    timeline.follow(Some(table), (has_other_keys, matched), version, stamp);
                     timeline.note_reckoning(version, self.reckonings.get(&table.id));
                     timeline.dropped = None;
                 }
@@ -344,7 +390,7 @@ impl Snapshot {
                     };
                     let last = Event { version, stamp, action, rows: table.rows(), removed_rows: 0 }.into();
                     let (present, name) = (Some(table.clone()), table.name.as_str().into());
-                    let (absences, former_ids, earlier, dropped, notes) = Default::default();
+                    let (absences, former_ids, earlier, dropped, notes, former_readers) = Default::default();
                     timelines.insert(
                         table.id,
                         Timeline {
@@ -357,6 +403,7 @@ impl Snapshot {
                             earlier,
                             dropped,
                             notes,
+                            former_readers,
                         },
                     );
                 }
@@ -366,8 +413,9 @@ impl Snapshot {
         for id in Vec::from_iter(gone.map(|(id, _)| *id)) {
             let timeline = &mut timelines[&id];
             timeline.dropped = timeline.present.as_ref().map(|table| before.belongings_of(table).into());
-            timeline.follow(None, false, version, &stamp);
+            timeline.follow(None, (false, None), version, stamp);
         }
+        has_renamed
     }
 
     /// A checkpoint does not store the present tables twice.

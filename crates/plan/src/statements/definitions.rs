@@ -20,11 +20,10 @@ use ballpark_sql::{
     resolve_new,
 };
 use ballpark_storage::{LogicalType, local_unless_instant, stored_field};
-use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateTableOptions, ObjectName, SqlOption};
 use itertools::Itertools;
 
-use super::primary_key;
+use super::{clauses, primary_key};
 use crate::{Statement, Write};
 
 /// The table or view that a statement changes or drops, if the snapshot's viewer may.
@@ -96,8 +95,8 @@ fn permitted(table: String, name: &ObjectName, snapshot: &Snapshot) -> Result<St
 
 pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Statement> {
     let refuse = |what: &str| Err(Error::user(Code::Unsupported, what));
-    if create.external {
-        return refuse("a table cannot be external");
+    if !clauses::is_plain_table(create) {
+        return Err(clauses::unsupported(clauses::CREATE_TABLE));
     }
 
     let has_other_precision = |column: &ast::ColumnDef| {
@@ -150,26 +149,7 @@ fn declared(column: &ast::ColumnDef, stored: DataType) -> Field {
 
 /// The shard key and the time column.
 pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, Option<usize>)> {
-    if !is_understood(create) {
-        let form = "CREATE [OR REPLACE] [TEMPORARY] TABLE [IF NOT EXISTS] name, its columns or AS SELECT, and WITH (options)";
-        return Err(Error::user(
-            Code::Unsupported,
-            format!("this statement has more than is supported, which is {form}"),
-        ));
-    }
     options(create, schema, ["shard_key", "time_column"]).map(Into::into)
-}
-
-pub fn is_understood(create: &CreateTable) -> bool {
-    let understood = CreateTableBuilder::new(create.name.clone())
-        .if_not_exists(create.if_not_exists)
-        .or_replace(create.or_replace && !create.if_not_exists)
-        .temporary(create.temporary)
-        .columns(create.columns.clone())
-        .constraints(create.constraints.clone())
-        .table_options(create.table_options.clone())
-        .query(create.query.clone());
-    understood.build().to_string() == create.to_string()
 }
 
 /// The column that each of these options names.

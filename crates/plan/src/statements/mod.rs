@@ -3,9 +3,9 @@
 //! Statements are let in by name, never kept out by name, and DataFusion is given no table functions, file
 //! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
 //!
-//! A clause is obeyed or refused. So a statement is taken apart with no `..`, or else must read the same when it is spelled
-//! again from the parts that are understood.
+//! A clause is obeyed or refused. So a statement is taken apart with no `..`, here or in `clauses`.
 
+mod clauses;
 mod definitions;
 mod drop;
 mod primary_key;
@@ -16,7 +16,7 @@ mod write;
 
 use std::time::SystemTime;
 
-use ballpark_catalog::{Definition, Snapshot, Table};
+use ballpark_catalog::{Definition, Origin, Snapshot, Table};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::{Typed, absolute, barrier, parse, qualified, resolve};
 use datafusion::sql::sqlparser::ast::{self, DescribeAlias, ShowStatementOptions};
@@ -71,7 +71,16 @@ pub fn plan_cautiously(
 }
 
 fn parsed(sql: &str, snapshot: &Snapshot) -> Result<ast::Statement> {
-    parse::prepared(qualified(parse::as_written(sql)?, snapshot)?)
+    match qualified(parse::as_written(sql)?, snapshot)? {
+        // A view from a backup is judged as a stored one, when it is tried.
+        view @ ast::Statement::CreateView(_) if restored_origin(sql, snapshot).is_some() => Ok(view),
+        statement => parse::prepared(statement),
+    }
+}
+
+/// An origin says whose grants a view goes by, so only an admin's restore may bring one.
+fn restored_origin(sql: &str, snapshot: &Snapshot) -> Option<Origin> {
+    Origin::split_from(sql).1.filter(|_| snapshot.limited_viewer().is_none())
 }
 
 fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {

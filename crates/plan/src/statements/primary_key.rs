@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use super::clauses::is_plain_key;
 use super::write::writable;
 use crate::Write;
 
@@ -25,7 +26,7 @@ pub fn declared(create: &CreateTable, schema: &Schema) -> Result<Vec<usize>> {
             match &option.option {
                 ColumnOption::Null | ColumnOption::Default(_) => {}
                 ColumnOption::NotNull => not_null.push(at),
-                ColumnOption::PrimaryKey(key) if key.characteristics.is_none() => keys.push(vec![at]),
+                ColumnOption::PrimaryKey(key) if is_plain_key(key) => keys.push(vec![at]),
                 _ => return Err(refusal()),
             }
         }
@@ -53,11 +54,14 @@ pub fn altered(alter: &AlterTable, snapshot: &Snapshot) -> Option<Result<Write>>
             AddConstraint { constraint: TableConstraint::PrimaryKey(key), not_valid: false } => {
                 columns_of(key, &table.schema)?
             }
-            DropPrimaryKey { .. } if has_key => Vec::new(),
-            DropConstraint { name, .. } if has_key && normalize(name) == constraint_name(table, snapshot) => {
+            // No other key can refer to it, so CASCADE drops no more.
+            DropPrimaryKey { drop_behavior: _ } if has_key => Vec::new(),
+            DropConstraint { name, if_exists: _, drop_behavior: _ }
+                if has_key && normalize(name) == constraint_name(table, snapshot) =>
+            {
                 Vec::new()
             }
-            DropConstraint { if_exists: true, name, .. } if !has_key => {
+            DropConstraint { if_exists: true, name, drop_behavior: _ } if !has_key => {
                 return Ok(Write::Nothing { outcome: format!("there is no {name}") });
             }
             _ => {
@@ -79,7 +83,7 @@ pub fn constraint_name(table: &Table, snapshot: &Snapshot) -> String {
 
 fn columns_of(key: &PrimaryKeyConstraint, schema: &Schema) -> Result<Vec<usize>> {
     let names = key.columns.iter().map(|it| &it.column.expr);
-    if !key.to_string().ends_with(&format!("PRIMARY KEY ({})", names.clone().join(", "))) {
+    if !is_plain_key(key) {
         return Err(Error::user(
             Code::Unsupported,
             "a primary key takes no options; write PRIMARY KEY (columns)",

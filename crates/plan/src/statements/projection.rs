@@ -11,7 +11,8 @@ use ballpark_sql::{Obstacle, Typed, parse, qualified, quoted, table_name};
 use datafusion::sql::sqlparser::ast::{self, CreateTable};
 use itertools::Itertools;
 
-use super::definitions::{is_understood, options};
+use super::clauses::is_plain_table;
+use super::definitions::options;
 use super::drop::Dropping;
 use crate::Avoided;
 use crate::Write;
@@ -34,7 +35,7 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Option<Result<Write>> {
 fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     let exists = |name: &String| snapshot.projections.contains_key(name);
     let (change, outcome) = match qualified(parse::parse(sql)?, snapshot)? {
-        ast::Statement::CreateTable(create) if is_understood(&create) => match table_name(&create.name)? {
+        ast::Statement::CreateTable(create) if is_plain_table(&create) => match table_name(&create.name)? {
             name if create.if_not_exists && exists(&name) => {
                 return Ok(Write::SameLayout { outcome: format!("{name} exists") });
             }

@@ -1,8 +1,9 @@
 //! Asking the provider again about those who have signed in here, so that they lose a group or their sessions without another sign-in.
 //!
 //! That takes a refresh token, which is kept only in this coordinator's memory. A provider refuses one alike for a user who is
-//! disabled and for one who has merely logged out of it. So a refusal ends their sessions, which only the latter can replace, and
-//! leaves their views alone. Each session is revoked singly, since a later sign-in at another coordinator may be what caused the refusal.
+//! disabled and for one who has merely logged out of it. So a refusal ends their sessions and suspends the groups that their
+//! views lend by, and only the latter can sign in again. A later sign-in at another coordinator may be what caused the refusal. So each
+//! session is revoked singly, and every renewal that succeeds gives the views their groups back.
 //!
 //! A session that nobody can ask about, since it has no refresh token or its coordinator has restarted, ends with its ID token.
 
@@ -52,7 +53,7 @@ pub struct Renewal {
 enum Answer {
     Refusal,
     Groups(Box<Caller>),
-    NoWordOfGroups,
+    NoWordOfGroups(Box<Caller>),
 }
 
 impl Renewal {
@@ -77,12 +78,15 @@ pub struct Renewals {
     last: Mutex<HashMap<String, Renewal>>,
     /// The catalog is to have these among its revocations, until they have expired.
     refused: Mutex<Sessions>,
+    /// The users whose views have yet to be told of a refusal.
+    unvouched: Mutex<HashSet<String>>,
     /// Stands for this process among the revocations, once the coordinator has started again.
     pub(super) run: OnceLock<String>,
 }
 
 impl Renewals {
     pub fn keep(&self, user: &Caller, renewal: Option<Renewal>, session: String, life: Duration) {
+        self.unvouched.lock().remove(&user.name);
         let (Some(renewal), now, mut last) = (renewal, Instant::now(), self.last.lock()) else { return };
         let mut sessions = last.remove(&user.name).map(|it| it.sessions).unwrap_or_default();
         sessions.retain(|_, until| now < *until);
@@ -115,7 +119,7 @@ impl Oidc {
         }
         renewal.has_given_groups |= !claims[&self.options.groups_claim].is_null();
         let is_told = renewal.has_given_groups && !self.has_untold_groups(&claims);
-        Ok(if is_told { Answer::Groups(identity.into()) } else { Answer::NoWordOfGroups })
+        Ok(if is_told { Answer::Groups(identity.into()) } else { Answer::NoWordOfGroups(identity.into()) })
     }
 }
 
@@ -152,7 +156,19 @@ impl Gateway {
                 Ok(()) => renewals.refused.lock().retain(|id, _| !expired.contains(id)),
                 Err(error) => tracing::debug!(%error, "cannot tell the catalog of ended sessions yet"),
             }
+            if let Err(error) = self.suspend_unvouched(renewals).await {
+                tracing::debug!(%error, "cannot tell the catalog of the views of ended sessions yet");
+            }
         }
+    }
+
+    async fn suspend_unvouched(&self, renewals: &Renewals) -> Result<()> {
+        let users = renewals.unvouched.lock().clone();
+        for user in users {
+            self.coordinator.suspend_groups(&user, &self.tokens_in_force()?.users).await?;
+            renewals.unvouched.lock().remove(&user);
+        }
+        Ok(())
     }
 
     async fn keep_renewing(&self, oidc: &Oidc) -> Infallible {
@@ -193,6 +209,7 @@ impl Gateway {
                         "the provider has refused a renewal, so the user must sign in again"
                     );
                     renewals.remove(&user);
+                    oidc.renewals.unvouched.lock().insert(user);
                     return oidc.renewals.refused.lock().extend(renewal.sessions);
                 }
                 (Some(kept), _) => *kept = renewal,
@@ -208,6 +225,10 @@ impl Gateway {
                     ) =>
             {
                 self.heed_provider(oidc, &Caller { groups, ..*identity }).await
+            }
+            Ok(Answer::Groups(identity) | Answer::NoWordOfGroups(identity)) => {
+                let author = Caller { groups, ..*identity };
+                async { self.coordinator.resume_groups(&author, &self.tokens_in_force()?.users).await }.await
             }
             answer => answer.map(drop),
         };

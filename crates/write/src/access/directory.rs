@@ -1,7 +1,7 @@
 //! Who is in which groups at present. A loader's view lends by the groups that its author had, for as long as they have them.
 //!
 //! The tokens file can be asked at every statement. A provider speaks only at a sign-in, so what it says then is written
-//! into the author's views, and is believed for a month.
+//! into the author's views. It is believed until the provider refuses to renew that sign-in, and for a month at most.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,15 +38,38 @@ fn may_be_the_providers(user: &str, issuer: Option<Issuer>, users: &TokenUsers) 
     issuer.map_or(!users.contains_key(user), |issuer| issuer == Issuer::Provider)
 }
 
+fn is_name_of(user: &str, grantee: &str) -> bool {
+    grantee.strip_prefix(USER).unwrap_or(grantee) == user
+}
+
+fn is_lent_by(user: &str, view: &View, users: &TokenUsers) -> bool {
+    view.lender() == Some(user) && may_be_the_providers(user, view.issuer(), users)
+}
+
 impl Writes {
     /// Has the views of somebody who is signing in go by the groups that the provider has just given them.
     pub async fn renew_groups(&self, author: &Caller, users: &TokenUsers) -> Result<()> {
         self.restate_views(|view, _| {
-            let is_theirs = view.lender() == Some(&author.name)
-                && may_be_the_providers(&author.name, view.issuer(), users);
-            is_theirs.then(|| view.renewed(|grantee| author.is(grantee)))?
+            is_lent_by(&author.name, view, users).then(|| view.renewed(|grantee| author.is(grantee)))?
         })
         .await
+    }
+
+    /// Has the views of somebody for whom the provider no longer vouches lend by none of their groups.
+    pub async fn suspend_groups(&self, author: &str, users: &TokenUsers) -> Result<()> {
+        self.restate_views(|view, _| {
+            is_lent_by(author, view, users).then(|| view.renewed(|grantee| is_name_of(author, grantee)))?
+        })
+        .await
+    }
+
+    /// Takes that back after a renewal, if that has the groups of their last sign-in. It may have been an older one that was refused.
+    pub async fn resume_groups(&self, author: &Caller, users: &TokenUsers) -> Result<()> {
+        let last = self.catalog.known().people.sign_ins.get(&author.name).cloned();
+        match last.filter(|it| it.groups == self.digests_of_groups(author)) {
+            Some(last) if today() <= last.day + GROUPS_LAST_DAYS => self.renew_groups(author, users).await,
+            _ => Ok(()),
+        }
     }
 
     /// Records in the views which of their authors have a token, and which have not signed in for too long.
@@ -58,8 +81,7 @@ impl Writes {
         let expired = |view: &View, now: &Snapshot, today: u64| {
             let author = view.lender().filter(|it| may_be_the_providers(it, view.issuer(), users))?;
             let last = now.people.sign_ins.get(author).map_or(now.people.terms?.first_day, |it| it.day);
-            let is_their_name = |grantee: &str| grantee.strip_prefix(USER).unwrap_or(grantee) == author;
-            (today > last + GROUPS_LAST_DAYS).then(|| view.renewed(is_their_name))?
+            (today > last + GROUPS_LAST_DAYS).then(|| view.renewed(|grantee| is_name_of(author, grantee)))?
         };
         let known = self.catalog.known();
         if known.views.values().any(|view| expired(view, &known, today()).is_some())

@@ -42,6 +42,10 @@ impl Writes {
         self.catalog.signer().sign("people", text.as_bytes())
     }
 
+    pub(super) fn digests_of_groups(&self, user: &Caller) -> BTreeSet<Digest> {
+        user.groups.iter().map(|it| self.digest_of(it)).collect()
+    }
+
     /// Signs everybody out, unless these `terms` of signing in are the last that the catalog was told.
     pub async fn record_terms(&self, terms: &str) -> Result<()> {
         let digest = self.digest_of(terms);
@@ -69,8 +73,7 @@ impl Writes {
 
     /// Takes the groups that the provider has just given somebody. Strangers, who never had a role, must not fill the catalog.
     pub async fn record_sign_in(&self, user: &Caller, has_role: bool) -> Result<()> {
-        let sign_in =
-            SignIn { day: today(), groups: user.groups.iter().map(|it| self.digest_of(it)).collect() };
+        let sign_in = SignIn { day: today(), groups: self.digests_of_groups(user) };
         let people = self.catalog.latest().await?.people.clone();
         let last = people.sign_ins.get(&user.name);
         if last.map_or(!has_role, |last| *last == sign_in) {

@@ -1,10 +1,10 @@
 //! Who may read what a restore brings back: only those who could by the backup's grants, and can by the cluster's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ballpark_catalog::{
     AccessChange, Change, Grantees, PUBLIC, PUBLIC_SCHEMA, QUERY_HISTORY, Snapshot, is_personal_to,
-    is_within, narrowed, personal_schema_of, schema_granted_by,
+    is_set_aside_by_dbt, is_within, narrowed, personal_schema_of, schema_granted_by,
 };
 use ballpark_error::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,6 @@ pub struct ReadersToRestore {
     /// That of the backup.
     pub cluster: uuid::Uuid,
     pub snapshot: u64,
-    /// The names that it has closed.
-    pub closed: BTreeSet<String>,
     /// Only a whole restore closes what the cluster has of its own, and only if that is open to everybody.
     pub is_whole: bool,
     /// By the name that each table, view or schema's tables are to have.
@@ -56,7 +54,7 @@ fn is_in_use(name: &str, now: &Snapshot) -> bool {
 /// dbt sets a model's last build aside under such a name, and drops it. The grants that stay there are only those that the model
 /// once had, and nobody has closed anything.
 fn is_last_build(name: &str, model: &str, now: &Snapshot) -> bool {
-    name.strip_suffix("__dbt_backup").is_some_and(|stem| model.starts_with(stem)) && !now.has_relation(name)
+    is_set_aside_by_dbt(name, model) && !now.has_relation(name)
 }
 
 fn last_name(id: u64, now: &Snapshot) -> Option<&str> {
@@ -64,26 +62,25 @@ fn last_name(id: u64, now: &Snapshot) -> Option<&str> {
     now.timeline_of(id).map(|it| it.name()).or_else(present)
 }
 
-/// Those that a table of which nothing is kept may have been closed under: in its schema, closed since the backup, and borne
-/// neither by a view nor by a table that the backup has. A table's id is the version that made it.
-fn possible_names<'a>(
-    name: &str,
-    (snapshot, closed): (u64, &BTreeSet<String>),
-    now: &'a Snapshot,
-) -> Vec<&'a String> {
+/// Those that a table of which nothing is kept may have been closed under. If the renamings since the backup are not all known,
+/// that is any in its schema which is borne neither by a view nor by a table that the backup has. A table's id is the version that made it.
+fn possible_names<'a>(name: &str, snapshot: u64, now: &'a Snapshot) -> Vec<&'a String> {
+    if let Some(names) = now.past.renamings.later_names(name, snapshot) {
+        return Vec::from_iter(names);
+    }
     let (schemas, schema) = (&now.access.schemas, now.access.schemas.split(name).0);
     let is_anothers =
         |it: &String| now.views.contains_key(it) || now.tables.get(it).is_some_and(|it| it.id <= snapshot);
     let names =
         now.access.readers.keys().filter(|it| schema_granted_by(it).is_none() && *it != QUERY_HISTORY);
-    names.filter(|it| schemas.split(it).0 == schema && !closed.contains(*it) && !is_anothers(it)).collect()
+    names.filter(|it| schemas.split(it).0 == schema && !is_anothers(it)).collect()
 }
 
 impl Writes {
     /// Comes before any rows, so that what was closed is never open.
     pub async fn restore_readers(
         &self,
-        ReadersToRestore { cluster, snapshot, closed, is_whole, names }: ReadersToRestore,
+        ReadersToRestore { cluster, snapshot, is_whole, names }: ReadersToRestore,
         caller: &Caller,
     ) -> Result<BTreeMap<String, RestoredReaders>> {
         let now = self.catalog.latest().await?;
@@ -97,7 +94,7 @@ impl Writes {
             let id = backed_up.table_id.filter(|_| is_ours);
             let since = id.and_then(|id| last_name(id, &now));
             let doubtful = match since.is_none() && id.is_some() {
-                true => possible_names(&backed_up.name, (snapshot, &closed), &now),
+                true => possible_names(&backed_up.name, snapshot, &now),
                 false => Vec::new(),
             };
             let mut sources = Vec::from_iter(

@@ -1,6 +1,6 @@
 //! Has the cluster close each name that a restore is about to fill, as far as the backup and its own grants ask.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use ballpark_catalog::{Grantees, PUBLIC, PUBLIC_SCHEMA, QUERY_HISTORY, all_tables_in, tombstones_owner};
 use ballpark_cluster::{BackedUpReaders, Backup, ReadersToRestore, RestoredReaders};
@@ -14,7 +14,6 @@ use super::super::printable_lines;
 pub(super) struct Readers {
     cluster: uuid::Uuid,
     snapshot: u64,
-    closed: BTreeSet<String>,
     is_whole: bool,
     tables: BTreeMap<String, BackedUpReaders>,
     others: BTreeMap<String, BackedUpReaders>,
@@ -35,8 +34,7 @@ impl Readers {
             !tables.contains_key(*name) && *name != QUERY_HISTORY && tombstones_owner(name).is_none()
         });
         let others = others.map(|(name, readers)| entry(name, None, Some(readers))).collect();
-        let closed = backup.access.closed().chain(&backup.closed).map(|(name, _)| name.clone()).collect();
-        Self { cluster: backup.cluster, snapshot: backup.snapshot, closed, is_whole, tables, others }
+        Self { cluster: backup.cluster, snapshot: backup.snapshot, is_whole, tables, others }
     }
 
     /// Deleted keys that come with no table have no readers of their own, and are left to the admins.
@@ -82,7 +80,7 @@ impl Readers {
     ) -> Result<BTreeMap<String, RestoredReaders>> {
         let names = names.map(|(name, it)| (name.clone(), it.clone())).collect();
         let Self { cluster, snapshot, is_whole, .. } = *self;
-        let asking = ReadersToRestore { cluster, snapshot, closed: self.closed.clone(), is_whole, names };
+        let asking = ReadersToRestore { cluster, snapshot, is_whole, names };
         client.put(&["access", "readers"], &asking).await?.json().await.map_err(Error::bug)
     }
 }

@@ -5,6 +5,7 @@ mod follow;
 mod note;
 mod parts;
 mod sync;
+mod unseen;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,14 +3,15 @@
 //! The catalog lists the files that a table has had, and adds to the list in the very change that commits their rows. It
 //! refuses it if the list is no longer the one that its files were chosen by. So this command keeps no state, and may crash, or run twice at once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_cluster::Replacing;
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{File, Listing, Reading};
+use ballpark_lake::{File, Listing};
 use ballpark_server::Sources;
-use tokio::task::spawn_blocking;
+use itertools::Itertools;
 
 use super::filtered::Rechecked;
 use super::follow::follow_changes;
@@ -84,44 +85,41 @@ fn may_pass(error: &Error, has_lapsed: bool) -> bool {
 async fn look(client: &Client, target: &Target) -> Result<(Sources, Arc<Listing>)> {
     let (had, listing) = (client.sources(&target.table, None).await?, target.list().await?);
     let is_feed = target.upsert().is_some() && !listing.is_table();
-    Ok((had, if is_feed { without_gaps(target, &listing).await? } else { listing }))
+    Ok((had, if is_feed { without_gaps(target, listing).await? } else { listing }))
 }
 
 /// A listing is not of one moment, so it can have a new file and lack the one before it, whose changes would then be applied
-/// last. All the files that come before the last of the `first` listing were there when it ended, so a second one has them.
-async fn without_gaps(target: &Target, first: &Listing) -> Result<Arc<Listing>> {
-    let last = first.files.iter().map(File::name).max();
-    let mut second = Arc::into_inner(target.list().await?).expect("it has just been made");
-    second.files.retain(|file| Some(file.name()) <= last);
-    Ok(Arc::new(second))
+/// last. All the files that come before the last of one listing were there when it ended, so the next listing has them.
+/// A feed may be in order only within each partition's folder, so that is repeated for each level of folders until nothing is new.
+async fn without_gaps(target: &Target, mut listing: Arc<Listing>) -> Result<Arc<Listing>> {
+    for depth in depths_that_part(&listing.files.iter().map(File::name).collect_vec()) {
+        let mut next = Arc::into_inner(target.list().await?).expect("it has just been made");
+        let names = BTreeSet::from_iter(listing.files.iter().map(File::name));
+        next.files.retain(|file| is_followed(file.name(), &names, depth));
+        let has_new = next.files.iter().any(|file| !names.contains(file.name()));
+        listing = Arc::new(next);
+        if !has_new {
+            break;
+        }
+    }
+    Ok(listing)
 }
 
-impl Job<'_> {
-    /// A copy of a table has its rows, but not its record of files. An upsert cannot double them.
-    pub(super) async fn require_unseen_rows(&self, reading: &Arc<Reading>) -> Result<()> {
-        let table = &self.target.table;
-        if !self.is_first_sync || self.target.upsert().is_some() || self.client.schema(table).await?.is_none()
-        {
-            return Ok(());
-        }
-        let (reading, files) = (reading.clone(), self.files.clone());
-        let conditions =
-            spawn_blocking(move || reading.sample_conditions(files)).await.map_err(Error::bug)??;
-        let advice = "first run `ballpark load` on them, with --replace if they are in already";
-        // The copy may have left some rows out, so one is enough. A row with a column that the table lacks is none of its own.
-        let unless_passing = |error: Error| if error.is_transient() { Err(error) } else { Ok(false) };
-        let mut has_any = false;
-        for condition in conditions {
-            has_any = has_any || self.has_row_where(&condition).await.or_else(unless_passing)?;
-        }
-        if !has_any {
-            return Ok(());
-        }
-        let message = format!(
-            "{table} has rows like those of these files, but no record of any file, so nothing was loaded; {advice}"
-        );
-        Err(Error::user(Code::OtherSource, message))
-    }
+/// The first so many folders of a name, or all that it has.
+fn folder_of(name: &str, depth: usize) -> &str {
+    name.match_indices('/').take(depth).last().map_or("", |(at, _)| &name[..=at])
+}
+
+/// Zero, and each depth at which the names lie in more folders than above it.
+fn depths_that_part(names: &[&str]) -> Vec<usize> {
+    let deepest = names.iter().map(|it| it.matches('/').count()).max().unwrap_or(0);
+    let folders = |depth| (depth, names.iter().map(|it| folder_of(it, depth)).unique().count());
+    (0..=deepest).map(folders).dedup_by(|a, b| a.1 == b.1).map(|(depth, _)| depth).collect()
+}
+
+/// Whether it, or a later name in its folder, is among the `listed`.
+fn is_followed(name: &str, listed: &BTreeSet<&str>, depth: usize) -> bool {
+    listed.range(name..).next().is_some_and(|next| next.starts_with(folder_of(name, depth)))
 }
 
 /// Returns whether there was anything to do.
@@ -232,5 +230,20 @@ async fn catch_up(
             Err(Error::user(Code::RepeatedFile, "another command has just loaded files into the table"))
         }
         outcome => outcome.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_taken_only_once_a_later_one_of_its_folder_has_been_listed() {
+        let listed = ["/feed/p0/1", "/feed/p0/3", "/feed/p1/1"];
+        assert_eq!(depths_that_part(&listed), [0, 3]);
+        let taken = |depth| {
+            ["/feed/p0/2", "/feed/p0/5", "/feed/p1/2"].map(|it| is_followed(it, &listed.into(), depth))
+        };
+        assert_eq!([taken(0), taken(3)], [[true, true, false], [true, false, false]]);
     }
 }

@@ -29,6 +29,8 @@ pub const PASSES_THROUGH: &str = "passes_through";
 pub const MAY_SHARE_KEY: &str = "may_share_key";
 /// A column whose name begins so has a field of each record's `source`.
 pub const SOURCE_PREFIX: &str = "source.";
+/// The connectors, as JSON spells them, of the databases that can defer a constraint to the end of a transaction.
+const DEFERRING: [&str; 2] = ["\"postgresql\"", "\"oracle\""];
 
 #[derive(Deserialize)]
 struct Record<'a> {
@@ -108,7 +110,9 @@ impl Debezium {
         }
         let is_move = rows.len() > 1;
         let old_row_tells = before.as_ref().map_or(Told::Nothing, |old| self.told(old, is_move, &source));
-        self.spare_taken_keys(&mut rows, transaction, old_row_tells)?;
+        // With no ids, all the records may be of one transaction.
+        let may_defer = field(&source, "connector").is_some_and(|it| DEFERRING.contains(&it.get()));
+        self.spare_taken_keys(&mut rows, transaction.or(may_defer.then_some("")), old_row_tells)?;
         let passes = rows.iter().any(|(op, _)| *op == PASSES_THROUGH);
         let is_compared =
             transaction.is_some() && (is_move || passes || transaction == self.first_transaction.as_deref());

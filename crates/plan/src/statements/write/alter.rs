@@ -22,18 +22,12 @@ use itertools::Itertools;
 
 use super::formulas::{column_of_type, expressions, over_row};
 use super::rows::{cast_for, writable};
-use super::{require_same, unsupported};
 use crate::Write;
+use crate::statements::clauses::{ALTER as FORM, unsupported};
 use crate::statements::definitions::{renamed_target, target};
 use crate::statements::drop::require_no_view_of;
 
-const FORM: &str = "ALTER TABLE name, and then ADD COLUMN name type [DEFAULT constant], DROP COLUMN name, RENAME COLUMN old TO new, \
-                    RENAME TO name, ALTER COLUMN name TYPE TIMESTAMP or TIMESTAMPTZ, SET (retention = '18 months' or NULL), \
-                    SET (retention = '18 months', max_gap = '31 days'), or \
-                    SET (newest_day = '2026-04-01')";
-
 pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
-    require_same(alter, &format!("ALTER TABLE {} {}", alter.name, alter.operations.iter().join(", ")), FORM)?;
     if let [AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(name) }] =
         &alter.operations[..]
         && let from = target(&alter.name, snapshot)?

@@ -24,7 +24,7 @@ pub fn insert(
     OnConflict { conflict_target, action }: &OnConflict,
     snapshot: &Snapshot,
 ) -> Result<Write> {
-    let plain = rows::insert(&Insert { on: None, table_alias: None, ..insert.clone() }, snapshot)?;
+    let plain = rows::insert(insert, snapshot)?;
     let Write::Append { table, rows, .. } = &plain else { return Err(Error::bug("an INSERT adds no rows")) };
     let (table, rows) = (snapshot.table(&table.name)?.clone(), rows.clone());
     let key = primary_key(&table.schema);

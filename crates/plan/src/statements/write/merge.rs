@@ -19,7 +19,8 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::rows::{assigned, cast_for, column_of, default_in, omitted, require_distinct, writable};
-use super::{exactly, require_no_new_readers, require_same, typed, unsupported};
+use super::{exactly, require_no_new_readers, typed};
+use crate::statements::clauses::{DELETE, MERGE, is_plain_target, unsupported};
 use crate::{MergeKind, MergePlan, Write};
 
 const SEGMENT: &str = MergePlan::PLACE_COLUMNS[0];
@@ -46,18 +47,12 @@ struct Clause {
 
 /// `None` if it can be done to each row where that lies.
 pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Option<Write>> {
-    const FORM: &str = "DELETE FROM table [USING tables] [WHERE condition]";
     if delete.using.is_none() && !has_subquery(&delete.selection) {
         return Ok(None);
     }
     let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
-    let from = from.first().ok_or_else(|| unsupported(FORM))?;
+    let from = from.first().ok_or_else(|| unsupported(DELETE))?;
     let (others, condition) = (delete.using.as_deref().unwrap_or_default(), &delete.selection);
-    require_same(
-        delete,
-        &format!("DELETE FROM {from}{}{}", listed("USING", others), listed("WHERE", condition)),
-        FORM,
-    )?;
     let target = Target::alone_in(from, snapshot)?;
     let clause = Clause {
         condition: spelled(condition),
@@ -70,11 +65,8 @@ pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Option<Write>> {
 
 /// As [`delete`].
 pub fn update(update: &Update, snapshot: &Snapshot) -> Result<Option<Write>> {
-    const FORM: &str = "UPDATE table SET column = value, ... [FROM tables] [WHERE condition]";
     let Update { table, assignments, selection, from, .. } = update;
     let others = if let Some(UpdateTableFromKind::AfterSet(others)) = from { &others[..] } else { &[] };
-    let rest = format!("{}{}", listed("FROM", others), listed("WHERE", selection));
-    require_same(update, &format!("UPDATE {table}{}{rest}", listed("SET", assignments)), FORM)?;
     let target = Target::alone_in(table, snapshot)?;
     let values = assigned(target.table, assignments, |value| value.to_string())?;
     let (key, shard_key) = (primary_key(&target.table.schema), target.table.shard_key);
@@ -89,11 +81,6 @@ pub fn update(update: &Update, snapshot: &Snapshot) -> Result<Option<Write>> {
 
 pub fn merge(merge: &Merge, snapshot: &Snapshot) -> Result<Write> {
     let Merge { table, source, on, clauses, .. } = merge;
-    require_same(
-        merge,
-        &format!("MERGE INTO {table} USING {source} ON {on} {}", clauses.iter().join(" ")),
-        MERGE_FORM,
-    )?;
     let target = Target::named(table, snapshot)?;
     let source_alias = alias_of(source).unwrap_or_else(|| Ident::with_quote('"', "(source)"));
     let has = |kinds: &[MergeClauseKind]| clauses.iter().any(|clause| kinds.contains(&clause.clause_kind));
@@ -128,9 +115,6 @@ pub fn merge(merge: &Merge, snapshot: &Snapshot) -> Result<Write> {
     Ok(write)
 }
 
-const MERGE_FORM: &str = "MERGE INTO table USING source ON condition, and then WHEN [NOT] MATCHED [BY SOURCE] [AND condition] \
-                          THEN UPDATE SET ..., DELETE or INSERT [(columns)] VALUES (...)";
-
 impl<'a> Target<'a> {
     fn alone_in(from: &TableWithJoins, snapshot: &'a Snapshot) -> Result<Self> {
         match from.joins[..] {
@@ -144,10 +128,7 @@ impl<'a> Target<'a> {
 
     fn named(table: &TableFactor, snapshot: &'a Snapshot) -> Result<Self> {
         match (table, alias_of(table)) {
-            (TableFactor::Table { name, alias: given, .. }, Some(alias))
-                if given.iter().all(|it| it.columns.is_empty())
-                    && table.to_string() == format!("{name}{}", listed("", given)) =>
-            {
+            (TableFactor::Table { name, .. }, Some(alias)) if is_plain_target(table) => {
                 Ok(Self { table: writable(name, snapshot)?, alias, snapshot })
             }
             _ => Err(Error::user(Code::Unsupported, "name one table to change, with at most an alias")),
@@ -219,7 +200,7 @@ impl<'a> Target<'a> {
                 };
                 (Privilege::Insert, given.into_iter().zip(&values.content).map(spelled).collect())
             }
-            _ => return Err(unsupported(MERGE_FORM)),
+            _ => return Err(unsupported(MERGE)),
         };
         let predicate = clause.predicate.as_ref().map(spell);
         let condition = predicate.as_ref().map_or(applies.clone(), |more| format!("{applies} AND ({more})"));
@@ -230,7 +211,8 @@ impl<'a> Target<'a> {
     fn require_only(&self, from: &str, side: &str, clause: &Clause) -> Result<()> {
         let values = clause.values.iter().map(|(at, value)| cast_for(value, self.table.schema.field(*at)));
         let items = values.enumerate().map(|(at, value)| format!(", {value} AS \"({at})\"")).join("");
-        let sql = format!("SELECT TRUE{items} FROM {from}{}", listed("WHERE", &clause.predicate));
+        let sql =
+            format!("SELECT TRUE{items} FROM {from} WHERE {}", clause.predicate.as_deref().unwrap_or("TRUE"));
         match typed(parse::parse(&sql)?, &self.with_located()) {
             Err(error) if error.code == Code::UnknownColumn => {
                 Err(error.during(format_args!("in a clause for rows with no match, which sees only {side}")))
@@ -368,12 +350,4 @@ pub(super) fn has_subquery(tree: &impl Visit) -> bool {
 
 fn spelled(condition: &Option<Expr>) -> String {
     condition.as_ref().map_or("TRUE".into(), ToString::to_string)
-}
-
-/// A clause of SQL with a space before it, or nothing if it has no items.
-fn listed(keyword: &str, items: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
-    match items.into_iter().join(", ") {
-        none if none.is_empty() => none,
-        items => format!(" {}", format!("{keyword} {items}").trim_start()),
-    }
 }

@@ -1,7 +1,6 @@
 //! Statements that change a table's rows or columns, and views.
 //!
-//! Each is put as a SELECT, so that its expressions mean just what they do in a query. A statement is accepted only if it
-//! reads the same when it is spelled again from the parts that are understood, so no clause can be ignored.
+//! Each is put as a SELECT, so that its expressions mean just what they do in a query.
 
 mod alter;
 mod conflict;
@@ -26,6 +25,7 @@ pub use self::alter::with_units;
 pub use self::copy::TextColumns;
 pub use self::formulas::{column_of_type, condition};
 pub(super) use self::rows::writable;
+use super::clauses::{require_understood, unsupported};
 use super::definitions::{self, new_target};
 use super::primary_key;
 use crate::{CorrectionPlan, ExactPlan, Write, paths};
@@ -45,6 +45,7 @@ pub fn is_one(statement: &ast::Statement) -> bool {
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     let mut statement = qualified(parse::as_written(sql)?, snapshot)?;
+    require_understood(&statement)?;
     // The parts are about to be written out and parsed again.
     parse::make_printable(&mut statement);
     if !parse::as_written(&statement.to_string()).is_ok_and(|again| again == statement) {
@@ -71,11 +72,6 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
             other => other,
         },
         ast::Statement::AlterTable(alter) if let Some(write) = primary_key::altered(alter, snapshot) => {
-            require_same(
-                alter,
-                &format!("ALTER TABLE {} {}", alter.name, alter.operations[0]),
-                "ALTER TABLE name ...",
-            )?;
             write?
         }
         ast::Statement::AlterTable(alter) => alter::plan(alter, snapshot)?,
@@ -105,7 +101,7 @@ fn as_delete(truncate: &ast::Truncate) -> Result<String> {
 
 fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
     let name = new_target(&create.name, create.temporary, snapshot)?;
-    let is_plain = !create.external && create.columns.is_empty();
+    let is_plain = create.columns.is_empty();
     let Some(query) = create.query.as_ref().filter(|_| is_plain && create.constraints.is_empty()) else {
         return Err(unsupported("CREATE TABLE [IF NOT EXISTS] name [WITH (options)] AS SELECT ..."));
     };
@@ -168,11 +164,6 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let CreateView { name, columns, query, or_replace, if_not_exists, .. } = create;
     let columns = columns.iter().map(|column| &column.name).join(", ");
     let columns = if columns.is_empty() { columns } else { format!(" ({columns})") };
-    let (replace, unless) =
-        (if *or_replace { "OR REPLACE " } else { "" }, if *if_not_exists { "IF NOT EXISTS " } else { "" });
-    let understood = format!("CREATE {replace}VIEW {unless}{name}{columns} AS {query}");
-    require_same(create, &understood, "CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...")?;
-
     let name = new_target(name, false, snapshot)?;
     if views::names_in(&query.to_string()).iter().chain([&name]).any(|it| personal_schema_of(it).is_some()) {
         return Err(Error::user(
@@ -187,8 +178,7 @@ fn create_view(create: &CreateView, statement: &str, snapshot: &Snapshot) -> Res
     let sql =
         if columns.is_empty() { query.to_string() } else { format!("SELECT * FROM ({query}) AS v{columns}") };
     let mut view = View::new(sql.clone(), views::names_in(&sql), snapshot);
-    // An origin says whose grants a view goes by, so only an admin's restore may bring one.
-    let restored = Origin::split_from(statement).1.filter(|_| snapshot.limited_viewer().is_none());
+    let restored = super::restored_origin(statement, snapshot);
     view.origin = restored.clone().or(view.origin);
     let mut view = match view {
         _ if statement.starts_with(View::OF_ANOTHER_AUTHOR) => view.given_back(snapshot),
@@ -235,12 +225,4 @@ fn typed(statement: ast::Statement, snapshot: &Snapshot) -> Result<Typed<'_>> {
 
 fn exactly(statement: ast::Statement, snapshot: &Snapshot) -> Result<ExactPlan> {
     paths::exact(&typed(statement, snapshot)?, "its rows are to be stored")
-}
-
-fn require_same(statement: &impl ToString, understood: &str, form: &str) -> Result<()> {
-    if statement.to_string() == understood { Ok(()) } else { Err(unsupported(form)) }
-}
-
-fn unsupported(form: &str) -> Error {
-    Error::user(Code::Unsupported, format!("this statement has more than is supported, which is {form}"))
 }

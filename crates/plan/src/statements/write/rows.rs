@@ -21,25 +21,20 @@ use itertools::Itertools;
 
 use super::filter::filter_of;
 use super::formulas::{bind, bind_condition, expressions};
-use super::{exactly, require_same, typed, unsupported};
+use super::{exactly, typed};
+use crate::statements::clauses::{DELETE, INSERT, is_plain_target, unsupported};
 use crate::statements::definitions::target;
 use crate::write::unchanged;
 use crate::{CorrectionPlan, Rewrite, Write};
 
 pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Write> {
-    const FORM: &str = "DELETE FROM table [WHERE condition]";
     let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
-    let from = from.first().ok_or_else(|| unsupported(FORM))?;
-    require_same(delete, &format!("DELETE FROM {from}{}", where_clause(&delete.selection)), FORM)?;
+    let from = from.first().ok_or_else(|| unsupported(DELETE))?;
     correction(from, &delete.selection, None, snapshot)
 }
 
 pub fn update(update: &Update, snapshot: &Snapshot) -> Result<Write> {
-    const FORM: &str = "UPDATE table SET column = value, ... [WHERE condition]";
     let Update { table: from, assignments, selection, .. } = update;
-    let understood =
-        format!("UPDATE {from} SET {}{}", assignments.iter().join(", "), where_clause(selection));
-    require_same(update, &understood, FORM)?;
     let table = table_of(from, snapshot)?;
     let values = assigned(table, assignments, ToString::to_string)?.into_iter();
     let values = values.map(|(at, value)| (at, cast_for(&value, table.schema.field(at)))).collect();
@@ -72,16 +67,9 @@ pub(super) fn assigned(
 }
 
 pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
-    const FORM: &str = "INSERT INTO table [(columns)], and then VALUES or a SELECT";
     let (TableObject::TableName(name), Some(source)) = (&insert.table, &insert.source) else {
-        return Err(unsupported(FORM));
+        return Err(unsupported(INSERT));
     };
-    let columns = if insert.columns.is_empty() {
-        String::new()
-    } else {
-        format!(" ({})", insert.columns.iter().join(", "))
-    };
-    require_same(insert, &format!("INSERT INTO {name}{columns} {source}"), FORM)?;
     let table = writable(name, snapshot)?;
     let mut given: Vec<usize> = insert.columns.iter().map(|name| column_of(table, name)).try_collect()?;
     require_distinct(given.iter().copied(), table)?;
@@ -211,10 +199,6 @@ impl CorrectionPlan {
     }
 }
 
-fn where_clause(selection: &Option<ast::Expr>) -> String {
-    selection.as_ref().map_or(String::new(), |condition| format!(" WHERE {condition}"))
-}
-
 /// The SQL of a column's value in a row that does not give it one.
 pub(super) fn omitted(column: &Field) -> String {
     let default = ColumnDefault::of(column).unwrap_or_default();
@@ -264,9 +248,7 @@ fn guard_for(column: &Field) -> Option<ScalarUDF> {
 
 fn table_of<'a>(from: &TableWithJoins, snapshot: &'a Snapshot) -> Result<&'a Arc<Table>> {
     match &from.relation {
-        TableFactor::Table { name, alias, .. }
-            if from.joins.is_empty() && alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) =>
-        {
+        table @ TableFactor::Table { name, .. } if from.joins.is_empty() && is_plain_target(table) => {
             writable(name, snapshot)
         }
         _ => Err(Error::user(Code::Unsupported, "name one table to change, with no join")),

@@ -20,7 +20,7 @@ use ballpark_catalog::{Privilege, Provenance, staged_for};
 use ballpark_cluster::{Backup, Caller, Import, LoadRequest, Loaded, Publish, Role, Rows, Upsert};
 use ballpark_error::{Code, Error, Result};
 use ballpark_lake::{File, Places, Reading};
-use ballpark_storage::with_local_times;
+use ballpark_storage::{AS_MARKED, ColumnDefault, with_local_times};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -153,7 +153,7 @@ async fn load(
         request.load_id.as_deref().map_or(Ok(()), Backup::require_receipts)?;
         let schema = reader.schema().await?;
         let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
-        let sent = with_local_times(&schema);
+        let sent = with_local_times(&without_defaults(&schema));
         let schema = Arc::new(arrow::datatypes::Schema::new(sent.fields().clone()));
         Ok((LoadRequest { schema, files: files.unwrap_or_default(), ..request }, sent))
     };
@@ -166,6 +166,15 @@ async fn load(
         }
     };
     Ok(Json(gateway.load(request, Rows::Sent(batches.boxed()), &caller).await?))
+}
+
+/// A client's columns may be those of an export, which tell of its table's defaults. Only a restore brings those back.
+fn without_defaults(sent: &arrow::datatypes::Schema) -> arrow::datatypes::Schema {
+    if sent.metadata().contains_key(AS_MARKED) {
+        return sent.clone();
+    }
+    let fields = sent.fields().iter().map(|it| ColumnDefault::taken_from(it.as_ref().clone()));
+    arrow::datatypes::Schema::new_with_metadata(Vec::from_iter(fields), sent.metadata().clone())
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,84 @@
+//! The first `sync` into a table that has rows. A copy of a synced table has the files' rows, but not the record of the files.
+
+use std::sync::Arc;
+
+use arrow_schema::Schema;
+use ballpark_error::{Code, Error, Result};
+use ballpark_lake::Reading;
+use ballpark_sql::quoted;
+use futures::TryStreamExt;
+use itertools::Itertools;
+use serde_json::Value;
+use tokio::task::spawn_blocking;
+
+use super::Job;
+use crate::client::update::{Cell, Query};
+
+/// So many of the table's rows are sought in the files, each by so many of its columns.
+const SOUGHT_ROWS: usize = 1000;
+const COMPARED_COLUMNS: usize = 100;
+
+impl Job<'_> {
+    /// The copy may have left most rows out, or have many others, so each side is sought in the other. An upsert cannot double rows.
+    pub(super) async fn require_unseen_rows(&self, reading: &Arc<Reading>) -> Result<()> {
+        let table = &self.target.table;
+        if !self.is_first_sync || self.target.upsert().is_some() {
+            return Ok(());
+        }
+        let Some(columns) = self.client.schema(table).await? else { return Ok(()) };
+        if !(self.has_early_rows(reading).await? || self.is_in_files(reading, &columns).await?) {
+            return Ok(());
+        }
+        let advice = "first run `ballpark load` on them, with --replace if they are in already";
+        let message = format!(
+            "{table} has rows like those of these files, but no record of any file, so nothing was loaded; {advice}"
+        );
+        Err(Error::user(Code::OtherSource, message))
+    }
+
+    async fn has_early_rows(&self, reading: &Arc<Reading>) -> Result<bool> {
+        let (reading, files) = (reading.clone(), self.files.clone());
+        let conditions =
+            spawn_blocking(move || reading.sample_conditions(files)).await.map_err(Error::bug)??;
+        // A row with a column that the table lacks is none of its own.
+        let unless_passing = |error: Error| if error.is_transient() { Err(error) } else { Ok(false) };
+        for condition in conditions {
+            if self.has_row_where(&condition).await.or_else(unless_passing)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether any file has one of a sample of the table's rows. That may take reading them all.
+    async fn is_in_files(&self, reading: &Arc<Reading>, table: &Schema) -> Result<bool> {
+        let sent = reading.schema();
+        if sent.fields().iter().any(|it| table.index_of(it.name()).is_err()) {
+            return Ok(false);
+        }
+        let compared = sent.fields().iter().filter(|it| !it.data_type().is_binary()).take(COMPARED_COLUMNS);
+        let compared = compared.map(|it| quoted(it.name())).collect_vec();
+        if compared.is_empty() {
+            return Ok(false);
+        }
+        let values = compared.iter().map(|it| format!("COALESCE(md5(CAST({it} AS VARCHAR)), '')"));
+        let digest = format!("md5(concat_ws(' ', {}))", values.format(", "));
+        let (columns, name) =
+            (compared.join(", "), quoted(&self.client.stored_name(&self.target.table).await?));
+        let sql = format!(
+            "SELECT {digest} FROM (SELECT {columns} FROM {name} ORDER BY random() LIMIT {SOUGHT_ROWS})"
+        );
+        let rows =
+            self.client.query(Query::new(sql)).try_fold(Vec::new(), async |_, last| Ok(last.rows)).await?;
+        let digests = rows.iter().flatten().filter_map(|cell| match cell {
+            Cell::Plain(Value::String(digest)) => Some(format!("'{digest}'")),
+            _ => None,
+        });
+        let condition = format!("{digest} IN ({})", digests.format(", "));
+        let (reading, files) = (reading.clone(), self.files.clone());
+        Ok(!rows.is_empty()
+            && spawn_blocking(move || reading.takes_any_where(files, &condition))
+                .await
+                .map_err(Error::bug)??)
+    }
+}
