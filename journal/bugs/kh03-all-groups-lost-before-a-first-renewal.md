@@ -1,0 +1,13 @@
+# KH03: the loss of all groups before the first renewal was passed over
+
+**Found by.** A model tester of the clients and connectors.
+
+**How it showed.** A provider leaves out `groups` when there are none. A user who lost them all between their sign-in and its first renewal kept them. One who lost them after it did not. It was an earlier tester's lead.
+
+**Promise.** A session lasts until the provider takes away a group (docs/sharing.md).
+
+**Cause.** `has_given_groups` in crates/server/src/oidc/renewals.rs begins false at each sign-in, so such a provider looks like one that gives no groups at renewals. Its renewals for other users would tell the two apart.
+
+**Fix.** Open.
+
+**Test.** `KH03` in tests/defects/test_cut_clients.py.

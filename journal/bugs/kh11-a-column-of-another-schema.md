@@ -1,0 +1,13 @@
+# KH11: a column that named another schema was given to the table of `public`
+
+**Found by.** A model tester of the clients and connectors.
+
+**How it showed.** `DELETE FROM orders WHERE staging.orders.id = 1` deleted from `public.orders`. With the schemas exchanged it is refused. `SELECT public.o.id FROM r o` is answered too.
+
+**Promise.** A name with its schema means that table (docs/schemas.md). The fixes of KB17 and KF08 refuse a column that would go to a namesake.
+
+**Cause.** crates/sql/src/shadowed.rs refuses a column only at the second item of its table's name. One that passes a single namesake, and never finds its own table, goes to that namesake.
+
+**Fix.** Open.
+
+**Test.** `KH11` in tests/defects/test_cut_clients.py.
