@@ -1,0 +1,204 @@
+"""Restores, upgrades, zones and retirements, where they meet ids, corrections and sick disks.
+
+Each test has a control, which leaves out one step and passes. To write passed-over-18/ again, run this file with
+PYTHONPATH=python, and with BALLPARK_BINARY set to the release 9b80bfc7.
+"""
+
+import contextlib
+import json
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import Cluster, eventually
+from test_catalog import change_node, sleep_through
+from test_cold_starts import snapshot, verdict
+from test_durability import count_or_none, ids
+from test_full_catalog import alone, fill, small_disk
+from test_replaced_coordinator import replacement
+from test_sick_disks import disk_faults, faulty  # noqa: F401
+from test_upgrade import FLAGS, FOLDERS, upgrade
+from test_upkeep_and_restores import SHORT_HISTORY, comes_about, count, lose_disks, status, table_status, zones_of
+
+PASSED_OVER = Path(__file__).with_name("passed-over-18")
+DAYS = "SELECT range AS id, DATE '2020-01-01' + CAST(range % 30 AS INTEGER) AS day FROM range(300000)"
+
+
+def fails(reason, **options):
+    return [False, pytest.param(True, marks=pytest.mark.xfail(reason=reason, **options))]
+
+
+@pytest.mark.parametrize(
+    "statement", ["CREATE OR REPLACE TABLE t AS SELECT 2 AS id", "ALTER TABLE t ADD COLUMN n BIGINT"]
+)
+@pytest.mark.parametrize("has_run", fails("KI01: ids from after the backup stay used"))
+def test_KI01_a_job_can_be_run_again_on_a_table_from_before_it(up, tmp_path, statement, has_run):
+    cluster = up(FLAGS)
+    cluster.both("CREATE TABLE t AS SELECT 1 AS id")
+    cluster.run("backup", tmp_path / "backup")
+    if has_run:
+        cluster.sql(statement, statement_id="tuesday")
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", tmp_path / "backup", "t")
+
+    cluster.sql(statement, statement_id="tuesday")
+    cluster.duckdb.execute(statement)
+    cluster.check("SELECT * FROM t")
+
+
+def lost_rows(cluster):
+    return sum(segment["rows"] for segment in json.loads(cluster.run("lost", "--json").stdout))
+
+
+@pytest.mark.parametrize("in_the_outage", fails("KI02: a large DELETE writes the rows that stay into one zone"))
+def test_KI02_rows_that_a_delete_left_alone_outlive_either_zone(up, in_the_outage):
+    cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
+    cluster.load("t", DAYS)
+    stopped, lost = zones_of(cluster)
+    for worker in stopped if in_the_outage else []:
+        cluster.kill(worker)
+    cluster.sql("DELETE FROM t WHERE id % 10 < 7")
+    lose_disks(cluster, *lost)
+    cluster.manage("up")
+
+    # A deletion that was made in the outage may be lost, but no other row.
+    damaged = json.loads(cluster.run("lost", "--json").stdout)
+    assert [segment["rows"] for segment in damaged if segment["lost_deletions"] is None] == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("in_the_outage", fails("KI02: a retention writes into one zone"))
+def test_KI02_so_do_rows_that_a_retention_keeps(up, in_the_outage):
+    """Nothing expires unless most hosts answer, so the zone that is stopped is the smaller."""
+    cluster = up("--workers 5 --zones 2 --partitions 1 --layout fixed")
+    cluster.load("t", DAYS, "--time-column day")
+    lost, stopped = zones_of(cluster)
+    for worker in stopped if in_the_outage else []:
+        cluster.kill(worker)
+    cluster.sql("ALTER TABLE t SET (retention = '5 days')")
+    comes_about(lambda: count(cluster, "t") < 300000, 12)
+    lose_disks(cluster, *lost)
+    cluster.manage("up")
+    assert lost_rows(cluster) == 0
+
+
+@pytest.mark.parametrize("at_once", fails("KI03: one that leaves meanwhile is started again; it races", strict=False))
+def test_KI03_a_restart_does_not_undo_a_retirement_that_is_under_way(up, at_once):
+    cluster = up("--workers 5 --copies 2 --partitions 1")
+
+    def states():
+        return {worker["name"]: worker["retiring"] for worker in status(cluster)["workers"]}
+
+    cluster.run("retire", "worker-4")
+    if not at_once:
+        eventually(lambda: "worker-4" not in states())
+    cluster.manage("restart")
+    assert states().get("worker-4", True)
+
+
+def pass_over_a_change(cluster):
+    for load_id, rows in [("first", "1,1\n2,1\n"), ("mistaken", "1,99\n"), ("later", "1,2\n")]:
+        flags = ["--format=csv", "--primary-key=id", "--version-column=v", "--load-id", load_id]
+        cluster.run("load", "t", "-", *flags, input=f"id,v\n{rows}")
+
+
+@pytest.mark.parametrize("is_upgraded", fails("KI04: the last release did not record what it passed over"))
+def test_KI04_an_undo_after_an_upgrade_loses_no_change_that_was_passed_over(up, is_upgraded):
+    cluster = up(FLAGS)
+    if is_upgraded:
+        upgrade(cluster, PASSED_OVER)
+    else:
+        pass_over_a_change(cluster)
+    assert cluster.sql("SELECT v FROM t WHERE id = 1") == [[99]]
+    undo = cluster.run("undo", "t", "mistaken", check=False)
+    assert cluster.sql("SELECT v FROM t WHERE id = 1") == [[99 if undo.returncode else 2]]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_stuck", fails("KI05: a worker that takes a connection and is not heard counts as gone"))
+def test_KI05_a_trusted_catalog_waits_for_a_running_worker_whose_disk_is_stuck(faulty, is_stuck):  # noqa: F811
+    cluster = faulty("--workers 3")
+    cluster.load("t", ids(0, 1000))
+    eventually(lambda: not table_status(cluster, "t")["short_of_copies"])
+    sleep_through(cluster, "worker-0")
+    put_back = snapshot(cluster, "coordinator-0")
+    cluster.load("t", ids(1000, 1005))
+    cluster.kill("worker-1")
+    cluster.harm("worker-2", "frozen" if is_stuck else "read_only")
+    eventually(lambda: "worker-2" in disk_faults(cluster))
+    cluster.kill("coordinator-0")
+    put_back()
+    cluster.resume("worker-0")
+    change_node(cluster, "coordinator-0", flags=["--trust-catalog"])
+    cluster.start("coordinator-0")
+
+    verdict(cluster, "only worker-2 may know")
+    cluster.mend()
+    assert eventually(lambda: count_or_none(cluster)) == 1005
+
+
+@pytest.mark.parametrize("is_replaced", fails("KI06: a backup asks no worker whether the catalog is current"))
+def test_KI06_a_backup_that_succeeds_has_every_acknowledged_row(up, tmp_path, is_replaced):
+    cluster, place = up("--workers 2 --partitions 1"), tmp_path / "backup"
+    cluster.sql("CREATE TABLE t (k BIGINT)")
+    with contextlib.ExitStack() as stack:
+        url = cluster.urls[0]
+        if is_replaced:
+            cluster.pause("coordinator-0")
+            url, _ = stack.enter_context(replacement(cluster, "--listen"))
+        cluster.sql("INSERT INTO t VALUES (1)", url=url)
+        cluster.resume("coordinator-0")
+        if cluster.run("backup", place, check=False).returncode == 0:
+            tables = json.loads((place / "backup.json").read_text())["tables"]
+            assert [table["rows"] for table in tables if table["name"] == "t"] == [1]
+
+
+@pytest.mark.parametrize(
+    "has_a_new_column", fails("KI07: a new column in any file ends the search for the others' rows")
+)
+def test_KI07_sync_does_not_double_a_copy_when_a_column_arrives(up, tmp_path, has_a_new_column):
+    cluster, folder = up(FLAGS), tmp_path / "feed"
+    folder.mkdir()
+    (folder / "1.csv").write_text("id,a\n1,1\n2,2\n")
+    cluster.run("sync", "t", folder, "--merge-schema")
+    cluster.sql("CREATE OR REPLACE TABLE t AS SELECT * FROM t")
+    (folder / "2.csv").write_text("id,a,b\n3,3,3\n" if has_a_new_column else "id,a\n3,3\n")
+    cluster.run("sync", "t", folder, "--merge-schema", check=False)
+    assert cluster.sql("SELECT COUNT(*) FROM t WHERE id < 3") == [[2]]
+
+
+def expire_on_full_disks(folder, undated=0):
+    disks = [small_disk(Path(folder) / f"cluster/data/worker-{number}", "60m") for number in (0, 1)]
+    cluster = Cluster(folder, f"--workers 2 --partitions 1 --layout fixed {SHORT_HISTORY}")
+    for first in (0, 10, 20):
+        day = (
+            f"CASE WHEN range + {first} >= {undated} THEN DATE '2020-01-01' + CAST({first} + range % 10 AS INTEGER) END"
+        )
+        cluster.load("t", f"SELECT range AS id, {day} AS day FROM range(300000)", "--time-column day")
+    for disk in disks:
+        fill(disk)
+    cluster.sql("ALTER TABLE t SET (retention = '5 days')")
+    # The file of the second load needs no mask, since all its rows are due.
+    eventually(lambda: count(cluster, "t") <= 600000, seconds=20)
+
+
+def expire_beside_an_undated_row(folder):
+    expire_on_full_disks(folder, undated=1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_a_null", fails("KI08: a segment with an undated row needs a mask"))
+def test_KI08_a_retention_frees_a_full_disk_though_a_row_has_no_date(tmp_path, has_a_null):
+    alone(expire_beside_an_undated_row if has_a_null else expire_on_full_disks, tmp_path)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        earlier = Cluster(scratch, FLAGS)
+        pass_over_a_change(earlier)
+        earlier.down()
+        shutil.rmtree(PASSED_OVER, ignore_errors=True)
+        for folder in FOLDERS:
+            passing = shutil.ignore_patterns("*spare", "*.inodes", "history*", "clock", "tokens-seen")
+            shutil.copytree(earlier.dir / folder, PASSED_OVER / folder, ignore=passing)
