@@ -5,6 +5,7 @@ PYTHONPATH=python, and with BALLPARK_BINARY set to the release 9b80bfc7.
 """
 
 import contextlib
+import itertools
 import json
 import shutil
 import tempfile
@@ -19,7 +20,16 @@ from test_full_catalog import alone, fill, small_disk
 from test_replaced_coordinator import replacement
 from test_sick_disks import disk_faults, faulty  # noqa: F401
 from test_upgrade import FLAGS, FOLDERS, upgrade
-from test_upkeep_and_restores import SHORT_HISTORY, comes_about, count, lose_disks, status, table_status, zones_of
+from test_upkeep_and_restores import (
+    SHORT_HISTORY,
+    comes_about,
+    count,
+    load_days,
+    lose_disks,
+    status,
+    table_status,
+    zones_of,
+)
 
 PASSED_OVER = Path(__file__).with_name("passed-over-18")
 DAYS = "SELECT range AS id, DATE '2020-01-01' + CAST(range % 30 AS INTEGER) AS day FROM range(300000)"
@@ -191,6 +201,104 @@ def expire_beside_an_undated_row(folder):
 @pytest.mark.parametrize("has_a_null", fails("KI08: a segment with an undated row needs a mask"))
 def test_KI08_a_retention_frees_a_full_disk_though_a_row_has_no_date(tmp_path, has_a_null):
     alone(expire_beside_an_undated_row if has_a_null else expire_on_full_disks, tmp_path)
+
+
+def await_a_pass(cluster):
+    """Of the retentions, which goes by the tables' names. The next is then five seconds away."""
+    cluster.sql("DROP TABLE IF EXISTS z")
+    load_days(cluster, "z", range(20))
+    cluster.sql("ALTER TABLE z SET (retention = '10 days')")
+    eventually(lambda: count(cluster, "z") < 20)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("before", "then", "flags", "rows"),
+    [([1000, 1001, 1002, 1100], range(9, 1000, 30), [], 38), (range(5), range(100, 140), ["--replace"], 40)],
+    ids=["older_rows", "beyond_a_gap"],
+)
+@pytest.mark.parametrize("at_once", fails("KI09: a backup does not keep a young count as it is"))
+def test_KI09_a_restore_deletes_no_rows_that_a_young_count_holds(up, tmp_path, before, then, flags, rows, at_once):
+    cluster = up(FLAGS)
+    load_days(cluster, "t", before)
+    cluster.sql("ALTER TABLE t SET (retention = '30 days')")
+    await_a_pass(cluster)
+    load_days(cluster, "t", then, *flags)
+    if not at_once:
+        await_a_pass(cluster)
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup", "t", "--as", "u")
+    await_a_pass(cluster)
+    assert (count(cluster, "t"), count(cluster, "u")) == (rows, rows)
+
+
+@pytest.mark.parametrize("has_a_key", fails("KI10: the restore's load takes the key's first column as its shard key"))
+def test_KI10_a_table_with_no_shard_key_is_restored_with_none(up, tmp_path, has_a_key):
+    cluster = up(FLAGS)
+    cluster.sql("CREATE TABLE t AS SELECT true AS is_open, 1 AS id")
+    if has_a_key:
+        cluster.sql("ALTER TABLE t ADD PRIMARY KEY (is_open, id)")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup", "t", "--as", "u")
+    assert cluster.sql("DESCRIBE u") == cluster.sql("DESCRIBE t")
+
+
+@pytest.mark.parametrize("is_undropped", fails("KI11: a table that is brought back lists only the holders that answer"))
+def test_KI11_rows_that_are_brought_back_in_an_outage_outlive_either_zone(up, is_undropped):
+    """Only the rows of the load that was made during the outage may be lost."""
+    cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
+    for number in range(3):
+        cluster.load("t", f"SELECT range + 100 * {number} AS id FROM range(100)")
+    stopped, lost = zones_of(cluster)
+    for worker in stopped:
+        cluster.kill(worker)
+    for statement in ["DROP TABLE t", "UNDROP TABLE t"] if is_undropped else []:
+        cluster.sql(statement)
+    cluster.load("t", "SELECT range + 1000 AS id FROM range(100)")
+    comes_about(lambda: table_status(cluster, "t")["segments"] == 1, 8)
+    lose_disks(cluster, *lost)
+    cluster.manage("up")
+    assert lost_rows(cluster) <= 100
+
+
+@pytest.mark.parametrize("is_named", fails("KI12: a statement that found nothing to do belongs to no table"))
+def test_KI12_a_drop_that_is_sent_again_spares_the_restored_table(up, tmp_path, is_named):
+    old, new = up(FLAGS), up(FLAGS)
+
+    def run_the_job(cluster):
+        cluster.sql("DROP TABLE IF EXISTS t", statement_id="drop")
+        cluster.sql("CREATE TABLE t AS SELECT 1 AS id", statement_id="create")
+
+    run_the_job(old)
+    old.sql("INSERT INTO t VALUES (2)")
+    old.run("backup", tmp_path / "backup")
+    new.run("restore", tmp_path / "backup", *["t"] * is_named)
+    run_the_job(new)
+    assert count(new, "t") == 2
+
+
+@pytest.mark.parametrize("is_cut_off", fails("KI13: a witness takes any prompt failure for a refusal"))
+def test_KI13_a_witness_that_had_no_route_to_the_coordinator_does_not_vouch(faulty, is_cut_off):  # noqa: F811
+    cluster = faulty("--workers 3")
+    cluster.load("t", ids(0, 1000))
+    cluster.kill("coordinator-0")
+    if is_cut_off:
+        for one, other in itertools.permutations(["coordinator-0", "worker-2"]):
+            cluster.harm(one, f"cut-{cluster.nodes[other]['port']}")
+    else:
+        cluster.pause("worker-2")
+    cluster.start("coordinator-0")
+    eventually(lambda: count_or_none(cluster))
+    put_back = snapshot(cluster, "coordinator-0", "worker-0")
+    cluster.load("t", ids(1000, 1005))
+    for name in ("coordinator-0", "worker-0", "worker-1"):
+        cluster.kill(name)
+    put_back()
+    cluster.mend()
+    cluster.resume("worker-2")
+    for name in ("coordinator-0", "worker-0"):
+        cluster.start(name)
+    assert verdict(cluster, "start worker-1 with") is None
 
 
 if __name__ == "__main__":
