@@ -1,6 +1,6 @@
 """Restores, upgrades, zones and retirements, where they meet ids, corrections and sick disks.
 
-Each test has a control, which leaves out one step and passes. To write passed-over-18/ again, run this file with
+Each test has a control, which leaves out one step and passes. To write mistakes-18/ again, run this file with
 PYTHONPATH=python, and with BALLPARK_BINARY set to the release 9b80bfc7.
 """
 
@@ -30,8 +30,10 @@ from test_upkeep_and_restores import (
     table_status,
     zones_of,
 )
+from upgrade_samples import KEEP_VERSIONS, clock
 
-PASSED_OVER = Path(__file__).with_name("passed-over-18")
+EARLIER = Path(__file__).with_name("mistakes-18")
+BRIEF_HISTORY = f"--coordinator-flag=--history-seconds=4 {KEEP_VERSIONS}"
 DAYS = "SELECT range AS id, DATE '2020-01-01' + CAST(range % 30 AS INTEGER) AS day FROM range(300000)"
 
 
@@ -117,7 +119,7 @@ def pass_over_a_change(cluster):
 def test_KI04_an_undo_after_an_upgrade_loses_no_change_that_was_passed_over(up, is_upgraded):
     cluster = up(FLAGS)
     if is_upgraded:
-        upgrade(cluster, PASSED_OVER)
+        upgrade(cluster, EARLIER)
     else:
         pass_over_a_change(cluster)
     assert cluster.sql("SELECT v FROM t WHERE id = 1") == [[99]]
@@ -301,12 +303,62 @@ def test_KI13_a_witness_that_had_no_route_to_the_coordinator_does_not_vouch(faul
     assert verdict(cluster, "start worker-1 with") is None
 
 
+def feed(cluster, change):
+    flags = ["--format=csv", "--primary-key=id", "--version-column=v", "--operation-column=op"]
+    cluster.run("load", "keyed", "-", *flags, input=f"id,v,op\n{change}\n")
+
+
+def load_once(cluster):
+    cluster.run("load", "plain", "-", "--format=csv", "--load-id=once", input="id\n2\n")
+
+
+def make_mistakes(cluster):
+    """The table `before` has the version to go back to. All of it ends in a checkpoint."""
+    feed(cluster, "1,1,u")
+    feed(cluster, "2,5,d")
+    cluster.sql("CREATE TABLE plain AS SELECT 1::BIGINT AS id")
+    load_once(cluster)
+    version = cluster.last("SELECT COUNT(*) FROM plain")["snapshot"]
+    cluster.run("undo", "plain", "once")
+    cluster.sql("UPDATE keyed SET v = 9")
+    cluster.sql(f"CREATE TABLE before AS SELECT {version} AS version")
+    version = cluster.last("SELECT COUNT(*) FROM before")["snapshot"]
+    eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
+
+
+@pytest.mark.parametrize("table", ["keyed", "plain"])
+@pytest.mark.parametrize("is_upgraded", fails("KI14: the last release's versions lack what a RESTORE now goes by"))
+def test_KI14_a_restore_after_an_upgrade_brings_back_deleted_keys_and_load_ids(up, table, is_upgraded):
+    cluster = up(f"{FLAGS} {BRIEF_HISTORY}", **clock(1))
+    if is_upgraded:
+        upgrade(cluster, EARLIER)
+    else:
+        make_mistakes(cluster)
+    [[version]] = cluster.sql("SELECT version FROM before")
+    cluster.sql(f"RESTORE TABLE {table} TO VERSION AS OF {version}")
+    if table == "keyed":
+        feed(cluster, "2,4,u")
+    else:
+        load_once(cluster)
+    assert cluster.sql(f"SELECT id FROM {table} ORDER BY id") == {"keyed": [[1]], "plain": [[1], [2]]}[table]
+
+
+def write_fixture(scratch):
+    cluster = Cluster(scratch, f"{FLAGS} {BRIEF_HISTORY}", **clock(0))
+    make_mistakes(cluster)
+    # From here on the history is kept, so that a load can still be undone after the upgrade.
+    cluster.manage("down")
+    flags = [flag for flag in cluster.nodes["coordinator-0"]["flags"] if "history-seconds" not in flag]
+    change_node(cluster, "coordinator-0", flags=flags)
+    cluster.manage("up")
+    pass_over_a_change(cluster)
+    cluster.down()
+    shutil.rmtree(EARLIER, ignore_errors=True)
+    for folder in FOLDERS:
+        passing = shutil.ignore_patterns("*spare", "*.inodes", "history*", "clock", "tokens-seen")
+        shutil.copytree(cluster.dir / folder, EARLIER / folder, ignore=passing)
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        earlier = Cluster(scratch, FLAGS)
-        pass_over_a_change(earlier)
-        earlier.down()
-        shutil.rmtree(PASSED_OVER, ignore_errors=True)
-        for folder in FOLDERS:
-            passing = shutil.ignore_patterns("*spare", "*.inodes", "history*", "clock", "tokens-seen")
-            shutil.copytree(earlier.dir / folder, PASSED_OVER / folder, ignore=passing)
+        write_fixture(scratch)
