@@ -1,0 +1,13 @@
+# KG06: `ON CONFLICT` after a `SELECT` with no `FROM` is refused
+
+**Found by.** A model tester of the core, whose load script wrote it.
+
+**How it showed.** `INSERT INTO counts SELECT 2, 1 ON CONFLICT (id) DO NOTHING` fails with "Expected: end of statement, found: CONFLICT". With an alias on the last column it works.
+
+**Promise.** An `INSERT` takes a query and `ON CONFLICT` (docs/keys.md).
+
+**Cause.** By the error's position, the parser takes `ON` for the last column's alias.
+
+**Fix.** Open.
+
+**Test.** `KG06` in tests/defects/test_core_under_strain.py.
