@@ -2,8 +2,8 @@
 
 **Found by.** A model tester of the clients. One line was left of each report, and each was reproduced from that.
 
-**CH06, which is open.** `SELECT k, * FROM t` is refused, with DataFusion's advice to give one of the two an alias. A second `k` that is written out is renamed `k_` before planning, but which names a `*`
-stands for is known only as DataFusion plans the `FROM`. To rename every column beside a `*` would change the names of answers that work. Its expected failure is in tests/defects/test_open_answers.py.
+**CH06.** `SELECT k, * FROM t` was refused, with DataFusion's advice to give one of the two an alias. A second `k` that is written out is renamed `k_` before planning, but which names a `*`
+stands for is known only as DataFusion plans the `FROM`. So it is now renamed once the planner has failed on it, which changes no answer that worked. The test is in tests/defects/test_plain_names.py.
 
 **CH07.** Ibis's `to_pyarrow` of a decimal's mean raised `ArrowTypeError`. Ibis types that mean as a decimal, and Ballpark, as its contract says, as a double. `ballpark.ibis` now casts each decimal column of the
 answer as it fetches it, so nothing is rounded on the way. Ibis's own backend for PostgreSQL still fails so. The test is `test_CH07_*` in tests/defects/test_result_types.py.

@@ -8,6 +8,6 @@
 
 **Cause.** An export keeps `ballpark.default` in a column's metadata, and `stored_schema` in crates/storage/src/schema.rs keeps it from a client's Arrow schema.
 
-**Fix.** Open.
+**Fix.** A load drops the defaults from a client's columns, unless they are a backup's.
 
 **Test.** `KB05` in tests/defects/test_connectors.py.

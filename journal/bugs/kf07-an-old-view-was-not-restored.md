@@ -8,6 +8,6 @@
 
 **Cause.** The checks of crates/sql/src/unheeded.rs spare a stored view, and a restore makes its views as new ones.
 
-**Fix.** Open.
+**Fix.** A view that an admin sends with an origin, as only a restore does, is judged as a stored one.
 
 **Test.** `KF07` in tests/defects/test_fixes_of_ids.py.

@@ -22,7 +22,7 @@ from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
-from ._connection import Coordinators, Error, Interrupted
+from ._connection import Coordinators, Error, Interrupted, NotConnected
 from ._containers import require_items, to_table
 from ._embedded import Embedded
 from ._update import ROWS_SHOWN, Update
@@ -47,6 +47,8 @@ ONLY_READS = re.compile(
     r"(select|with|from|values|show|describe|desc|explain)\b",
     re.IGNORECASE,
 )
+COMMENT_START = re.compile(r"[\s;(]*(?P<mark>/\*|--[^\r\n]*\r?\n)")
+COMMENT_MARK = re.compile(r".*?(?P<mark>/\*|\*/)", re.DOTALL)
 #: A change that fails with another code, or that may be asked for again, has changed nothing.
 MAY_HAVE_CHANGED = ("outcome_unknown", "catalog_full", "unreachable")
 
@@ -329,7 +331,7 @@ class Query:
                 if not repeatable and error.code in ("outcome_unknown", "catalog_full"):
                     raise Error(error.code, str(error)) from error
                 # Any other refusal of a coordinator's own comes before any work.
-                never_began = isinstance(error.__cause__, ConnectionRefusedError) or error.code != "unreachable"
+                never_began = isinstance(error.__cause__, NotConnected) or error.code != "unreachable"
                 if not repeatable and error.code == "unreachable" and (has_begun or not never_began):
                     advice = "it may have taken effect, so look before you run it again"
                     raise Error(error.code, f"{advice}: {error}") from error
@@ -352,14 +354,14 @@ class Query:
 
 
 def _past_comments(sql: str) -> str:
-    """What follows the block comments that it begins with, which may hold others."""
-    depth, end = 0, 0
-    for mark in re.finditer(r"/\*|\*/", sql):
-        if depth == 0 and (mark[0] == "*/" or sql[end : mark.start()].strip()):
-            break
-        depth += 1 if mark[0] == "/*" else -1
-        end = mark.end() if depth == 0 else end
-    return sql[end:]
+    """What follows the comments that it begins with, which may hold others."""
+    rest, depth = sql, 0
+    while True:
+        mark = (COMMENT_MARK if depth else COMMENT_START).match(rest)
+        if not mark:
+            return "" if depth else rest
+        depth += {"/*": 1, "*/": -1}.get(mark["mark"], 0)
+        rest = rest[mark.end() :]
 
 
 def _read_updates(reply: HTTPResponse) -> Iterator[dict[str, Any]]:

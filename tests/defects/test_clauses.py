@@ -179,7 +179,7 @@ def test_a_value_is_not_stored_as_another_unasked(cluster, change):
 
 @pytest.mark.parametrize(
     ("value", "advice"),
-    [("now() - INTERVAL '1 quarter'", "3 months"), ("to_date('03/04/2026', 'MM/DD/YYYY')", "%m/%d/%Y")],
+    [("now() - INTERVAL '1 year 1 quarter'", "3 months"), ("to_date('9/2026', 'WW/YYYY')", "%m/%d/%Y")],
 )
 def test_a_refusal_says_what_to_write(cluster, value, advice):
     with pytest.raises(Refused, match=advice):

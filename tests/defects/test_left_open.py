@@ -1,4 +1,4 @@
-"""What is left of bugs that are mended in part. Each test first passes its control, and only then may fail."""
+"""What the first fixes of some bugs left. Each test first passes its control."""
 
 import asyncio
 import json
@@ -7,7 +7,7 @@ from contextlib import suppress
 import asyncpg
 from adbc_driver_flightsql import dbapi
 from test_clients_and_rights import ONE, address, attempt, run
-from test_connectors import control, open_bug
+from test_connectors import control
 from test_restores_of_forgotten_tables import cluster, drop_and_forget, is_read_once_restored  # noqa: F401
 from test_taking_back import ROWS, feed
 
@@ -64,7 +64,6 @@ def test_a_restore_is_not_closed_by_an_unrelated_table(cluster):  # noqa: F811
     assert is_read_once_restored(cluster, "lanes", "after")
 
 
-@open_bug("the parameter of a RESTORE cannot be described")
 def test_asyncpg_restores_to_a_version_that_is_a_parameter(up):
     target = up(ONE)
     target.sql("CREATE TABLE t AS SELECT 1 AS id")

@@ -158,3 +158,22 @@ def test_SG06_an_empty_table_is_not_exported_on_no_workers_word(cluster):
         cluster.kill(name)
     with pytest.raises(Refused, match="no worker answers"):
         cluster.http("POST", "/v1/export", {"table": "t"})
+
+
+@pytest.mark.parametrize("way_on", ["resume", "retire"])
+def test_FD11_a_replacement_acknowledges_nothing_while_a_silent_worker_could_vouch_for_the_old_one(up, way_on):
+    cluster = up("--workers 3 --partitions 1")
+    cluster.sql("CREATE TABLE t (k BIGINT)")
+    cluster.pause("coordinator-0")
+    cluster.pause("worker-2")
+    with replacement(cluster, "--listen") as (url, _):
+        last = cluster.last("INSERT INTO t VALUES (1)", url=url)
+        assert last["error"]["code"] == "outcome_unknown" and "worker-2" in last["error"]["message"]
+        if way_on == "retire":
+            cluster.run("retire", "worker-2", env={"BALLPARK_URL": url})
+        else:
+            cluster.resume("worker-2")
+        eventually(lambda: cluster.last("INSERT INTO t VALUES (2)", url=url)["state"] == "exact")
+        if way_on == "resume":
+            cluster.resume("coordinator-0")
+            assert count(cluster, cluster.urls[0]) != 0

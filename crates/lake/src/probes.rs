@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema};
 use arrow::util::display::array_value_to_string;
 use ballpark_error::Result;
 use ballpark_sql::{column_type_name, quoted};
@@ -13,6 +14,11 @@ use crate::{File, Reading};
 /// A row is known well enough by so many values of up to so many bytes.
 const COMPARED_VALUES: usize = 32;
 const COMPARED_BYTES: usize = 200;
+
+/// Whether a file's rows and a table's are told apart by this column of the file. Bytes are not shown as SQL spells them.
+pub fn is_compared(column: &Field, table: &Schema) -> bool {
+    table.index_of(column.name()).is_ok() && !column.data_type().is_binary()
+}
 
 impl Reading {
     pub fn filters_out_any(&self, file: File) -> Result<bool> {
@@ -35,24 +41,28 @@ impl Reading {
     }
 
     /// For a few early rows of the first, the middle and the last file, SQL conditions that only their like meet.
-    pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
-        let from = |at: usize| self.conditions_of_first_rows(files[at..].to_vec());
+    pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
+        let from = |at: usize| self.conditions_of_first_rows(files[at..].to_vec(), table);
         spread_over(files.len()).map(from).flatten_ok().collect()
     }
 
-    fn conditions_of_first_rows(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
+    fn conditions_of_first_rows(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
         let Some(rows) = self.first_rows(files)? else { return Ok(Vec::new()) };
         let condition = |row| {
-            let terms =
-                rows.schema_ref().fields().iter().zip(rows.columns()).filter_map(|(field, values)| {
+            let terms = rows
+                .schema_ref()
+                .fields()
+                .iter()
+                .zip(rows.columns())
+                .filter(|it| is_compared(it.0, table))
+                .filter_map(|(field, values)| {
                     let text =
                         array_value_to_string(values, row).ok().filter(|it| it.len() <= COMPARED_BYTES)?;
                     let (name, text) = (quoted(field.name()), text.replace('\'', "''"));
                     match column_type_name(field) {
                         _ if values.is_null(row) => Some(format!("{name} IS NULL")),
-                        // JSON cannot be compared, and bytes are not shown as SQL spells them.
+                        // JSON cannot be compared.
                         json if json == "JSON" => Some(format!("CAST({name} AS VARCHAR) = '{text}'")),
-                        _ if field.data_type().is_binary() => None,
                         other => Some(format!("{name} = CAST('{text}' AS {other})")),
                     }
                 });

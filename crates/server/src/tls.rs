@@ -17,6 +17,8 @@ pub struct Tls {
     /// The certificate chain's, and the key's.
     paths: [PathBuf; 2],
     current: Mutex<(FileVersions, TlsAcceptor)>,
+    /// The last that could not be used. They are read again, since the fault may not be theirs.
+    warned_of: Mutex<FileVersions>,
 }
 
 /// Each file's inode, length and time of change. That time also moves when its permissions are mended.
@@ -25,19 +27,26 @@ type FileVersions = [Option<(u64, u64, i64, i64)>; 2];
 impl Tls {
     pub fn load(certificates: &Path, key: &Path) -> Result<Self> {
         let paths = [certificates.into(), key.into()];
-        Ok(Self { current: Mutex::new((versions(&paths), read(&paths)?)), paths })
+        Ok(Self {
+            current: Mutex::new((versions(&paths), read(&paths)?)),
+            warned_of: Mutex::default(),
+            paths,
+        })
     }
 
     pub(crate) fn acceptor(&self) -> TlsAcceptor {
-        let (last_read, acceptor) = &mut *self.current.lock();
+        let (in_use, acceptor) = &mut *self.current.lock();
         let found = versions(&self.paths);
-        if std::mem::replace(last_read, found) != found {
+        if *in_use != found {
             match read(&self.paths) {
                 Ok(renewed) => {
                     tracing::info!("clients are shown a new certificate");
-                    *acceptor = renewed;
+                    (*in_use, *acceptor) = (found, renewed);
                 }
-                Err(error) => tracing::warn!(%error, "the earlier certificate stays in use"),
+                Err(error) if std::mem::replace(&mut *self.warned_of.lock(), found) != found => {
+                    tracing::warn!(%error, "the earlier certificate stays in use")
+                }
+                Err(_) => {}
             }
         }
         acceptor.clone()

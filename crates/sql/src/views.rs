@@ -61,6 +61,15 @@ impl Binding {
 }
 
 impl Expansions {
+    pub fn uses(&self) -> usize {
+        self.uses.get()
+    }
+
+    /// Before a statement is planned again.
+    pub fn forget_uses_after(&self, uses: usize) {
+        self.uses.set(uses)
+    }
+
     /// Every name in a query passes through here.
     pub fn require_read(&self, name: &str, snapshot: &Snapshot) -> Result<()> {
         let Err(refusal) = snapshot.require_read(name) else { return Ok(()) };

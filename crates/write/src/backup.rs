@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Instant, UNIX_EPOCH};
 
 use arrow::temporal_conversions::date32_to_datetime;
 use ballpark_catalog::{
@@ -104,6 +104,9 @@ pub struct BackedUpTable {
     /// The date that its retention counts back from, which a restore confirms.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newest_day: Option<String>,
+    /// In its place, that of a count which is not established yet. A restore confirms nothing by it, and only keeps a gap after it held.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_day: Option<String>,
     /// Oldest rows first, so that loading them in this order makes narrow time bands again. Each is its id, then
     /// those of its mask files, then its map of columns if it has one. A release that knows neither cannot read such an entry, and so
     /// brings back no deleted row or column.
@@ -231,14 +234,11 @@ impl BackedUpTable {
             let is_note = key.ends_with(" end") && is_staged_by_a_load(&note.name);
             is_note.then(|| (key.to_owned(), note.provenance.files.clone().into_iter().collect()))
         });
-        // A restore must not establish a young count. A day that no row precedes confirms nothing, and only keeps its gap held.
-        let newest_day = retention.and(history.latest().reckonings.get(&table.id)).and_then(|count| {
-            match Rule::of(retention).is_established(count) {
-                true => Some(count.day),
-                false => count.jumped_to.map(|_| count.since.saturating_sub(1)),
-            }
-        });
-        let date = |day: &i64| Some(date32_to_datetime((*day).try_into().ok()?)?.date().to_string());
+        let count = retention.and(history.latest().reckonings.get(&table.id));
+        let day_if = |is_established: bool| {
+            let count = count.filter(|it| Rule::of(retention).is_established(it) == is_established)?;
+            Some(date32_to_datetime(count.day.try_into().ok()?)?.date().to_string())
+        };
         Self {
             notes: notes.collect(),
             definition: table.definition(),
@@ -250,7 +250,8 @@ impl BackedUpTable {
             former,
             retention: retention.map(|it| it.interval.clone()),
             max_gap_days: retention.and_then(|it| it.max_gap_days),
-            newest_day: newest_day.as_ref().and_then(date),
+            newest_day: day_if(true),
+            unconfirmed_day: day_if(false),
             segments,
         }
     }
@@ -344,7 +345,9 @@ fn reached_by(views: &BTreeMap<String, String>) -> Vec<(&String, BTreeSet<String
 
 impl Writes {
     pub async fn backup(&self, caller: &Caller) -> Result<Backup> {
+        let asked = Instant::now();
         self.snapshot_to_read(false).await?;
+        self.require_not_replaced(asked).await?;
         let folders = self.folders().await;
         let known = self.catalog.known();
         let changed = self.plan_aside(caller, move || Ok(ballpark_sql::changed_views(&known))).await?;

@@ -123,6 +123,7 @@ impl Metastore {
 impl Member {
     /// Joins through these coordinators, calls `joined`, and stays known to them all. Returns only if it is refused.
     pub async fn belong(&self, coordinators: &[String], joined: impl FnOnce()) -> Result<()> {
+        self.peers.set_relays(coordinators);
         let is_joining = AtomicBool::new(true);
         let joining = async {
             self.join(coordinators).await?;
@@ -156,7 +157,10 @@ impl Member {
             let heeded = match announce.from.cluster {
                 Some(_) => {
                     let reply = self.peers.call(coordinator, &announce).await;
-                    reply.inspect_err(|_| self.contact.note_failure(asked)).unwrap_or_default()
+                    if reply.is_err() {
+                        self.contact.note_failure(coordinator, asked).await;
+                    }
+                    reply.unwrap_or_default()
                 }
                 None => Heeded::default(),
             };

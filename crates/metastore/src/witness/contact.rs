@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::marks::NOTE_WITHIN;
+use super::trust::{Reply, knock};
 
 const TICK_EVERY: Duration = Duration::from_millis(100);
 
@@ -43,9 +44,9 @@ impl Contact {
         state.broken.is_none()
     }
 
-    /// A request to a coordinator has failed. A prompt failure is a refusal by its host, which is then in reach.
-    pub fn note_failure(&self, asked: Instant) {
-        if asked.elapsed() > NOTE_WITHIN {
+    /// A request to a coordinator has failed. A prompt failure may be a refusal by its host, which is then in reach.
+    pub async fn note_failure(&self, coordinator: &str, asked: Instant) {
+        if asked.elapsed() > NOTE_WITHIN || knock(coordinator).await == Reply::None {
             self.0.lock().broken = Some(Instant::now());
         }
     }

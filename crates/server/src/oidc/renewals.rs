@@ -96,6 +96,15 @@ impl Renewals {
 }
 
 impl Oidc {
+    /// Learns whether its renewals tell the groups, while those are still known. Only then can one with none mean their loss.
+    pub(super) async fn try_renewal(&self, claims: &Value, renewal: &mut Renewal) {
+        if let Some(user) = self.identity(claims).ok().filter(|it| !it.groups.is_empty())
+            && let Err(error) = self.ask_again(&user.name, renewal).await
+        {
+            tracing::info!(user = user.name, %error, "the provider has not renewed a sign-in");
+        }
+    }
+
     async fn ask_again(&self, user: &str, renewal: &mut Renewal) -> Result<Answer> {
         let provider = self.discover().await?;
         let grant = vec![("grant_type", "refresh_token"), ("refresh_token", &renewal.refresh_token)];
@@ -106,17 +115,22 @@ impl Oidc {
         if let Some(next) = tokens["refresh_token"].as_str() {
             renewal.refresh_token = next.into();
         }
-        renewal.answered = Instant::now();
-        // A renewal need have no ID token, and the groups are then asked for apart.
-        let claims = match tokens["id_token"].as_str() {
+        // A renewal need have no ID token, nor repeat the name. The groups are then asked for apart.
+        let mut claims = match tokens["id_token"].as_str() {
             Some(token) => self.verify(token, &provider).await?,
-            None => json!({ "sub": renewal.subject, &self.options.name_claim: user, "email_verified": true }),
+            None => json!({ "sub": renewal.subject }),
         };
-        let claims = self.with_user_info(claims, &tokens, &provider).await?;
-        let identity = self.identity(&claims)?;
-        if identity.name != user {
-            return Ok(Answer::Refusal);
+        for (claim, as_before) in [(&*self.options.name_claim, json!(user)), ("email_verified", json!(true))]
+        {
+            if claims[claim].is_null() {
+                claims[claim] = as_before;
+            }
         }
+        let claims = self.with_user_info(claims, &tokens, &provider).await?;
+        renewal.answered = Instant::now();
+        let identity =
+            self.identity(&claims).ok().filter(|it| it.name == user && claims["sub"] == renewal.subject);
+        let Some(identity) = identity else { return Ok(Answer::Refusal) };
         renewal.has_given_groups |= !claims[&self.options.groups_claim].is_null();
         let is_told = renewal.has_given_groups && !self.has_untold_groups(&claims);
         Ok(if is_told { Answer::Groups(identity.into()) } else { Answer::NoWordOfGroups(identity.into()) })
@@ -194,10 +208,11 @@ impl Gateway {
             Err(_) if renewal.answered.elapsed() > LONGEST_SILENCE => Ok(Answer::Refusal),
             answer => answer,
         };
+        let mut groups = had.clone();
         if let Ok(Answer::Groups(identity)) = &answer {
-            renewal.groups.retain(|group| identity.groups.contains(group));
+            groups.retain(|group| identity.groups.contains(group));
         }
-        let groups = renewal.groups.clone();
+        let asked = renewal.asked;
         {
             let mut renewals = oidc.renewals.last.lock();
             match (renewals.get_mut(&user).filter(|it| it.asked == last_asked), &answer) {
@@ -224,16 +239,19 @@ impl Gateway {
                         usize::MAX,
                     ) =>
             {
-                self.heed_provider(oidc, &Caller { groups, ..*identity }).await
+                self.heed_provider(oidc, &Caller { groups: groups.clone(), ..*identity }).await
             }
             Ok(Answer::Groups(identity) | Answer::NoWordOfGroups(identity)) => {
-                let author = Caller { groups, ..*identity };
+                let author = Caller { groups: groups.clone(), ..*identity };
                 async { self.coordinator.resume_groups(&author, &self.tokens_in_force()?.users).await }.await
             }
             answer => answer.map(drop),
         };
-        if let Err(error) = outcome {
-            tracing::info!(user, %error, "the provider has not told a user's present groups");
+        // Until the catalog has been told of a loss, each answer must show it anew.
+        match (outcome, oidc.renewals.last.lock().get_mut(&user).filter(|it| it.asked == asked)) {
+            (Err(error), _) => tracing::info!(user, %error, "a user's present groups are not known"),
+            (Ok(()), Some(kept)) => kept.groups = groups,
+            (Ok(()), None) => {}
         }
     }
 

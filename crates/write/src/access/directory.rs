@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ballpark_catalog::{Change, History, Issuer, Snapshot, USER, View};
+use ballpark_catalog::{Change, GROUP, History, Issuer, Snapshot, USER, View};
 use ballpark_error::{Code, Error, Result};
 
 use super::people::{day_of, today};
@@ -72,12 +72,22 @@ impl Writes {
         }
     }
 
+    /// The view without the groups that its author lacked at their last sign-in, if it has any. It may be from a backup.
+    pub fn without_former_groups(&self, view: &View, now: &Snapshot) -> Option<View> {
+        let author = view.lender().filter(|_| view.issuer() == Some(Issuer::Provider))?;
+        let groups = &now.people.sign_ins.get(author)?.groups;
+        let is_in =
+            |group: &str| groups.contains(&self.digest_of(group.strip_prefix(GROUP).unwrap_or(group)));
+        view.narrowed(|grantee| is_name_of(author, grantee) || is_in(grantee))
+    }
+
     /// Records in the views which of their authors have a token, and which have not signed in for too long.
     pub async fn review_lenders(&self, users: &TokenUsers) -> Result<()> {
         self.restate_views(|view, now| {
             users.contains_key(view.lender()?).then(|| view.meeting_token(now))?
         })
         .await?;
+        self.restate_views(|view, now| self.without_former_groups(view, now)).await?;
         let expired = |view: &View, now: &Snapshot, today: u64| {
             let author = view.lender().filter(|it| may_be_the_providers(it, view.issuer(), users))?;
             let last = now.people.sign_ins.get(author).map_or(now.people.terms?.first_day, |it| it.day);

@@ -38,7 +38,7 @@ pub fn routes(router: Router, writes: &Arc<Writes>) -> Router {
 }
 
 impl Writes {
-    fn digest_of(&self, text: &str) -> Digest {
+    pub(super) fn digest_of(&self, text: &str) -> Digest {
         self.catalog.signer().sign("people", text.as_bytes())
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use ballpark_catalog::{Grantees, PUBLIC, PUBLIC_SCHEMA, QUERY_HISTORY, all_tables_in, tombstones_owner};
 use ballpark_cluster::{BackedUpReaders, Backup, ReadersToRestore, RestoredReaders};
-use ballpark_error::{Error, Result};
+use ballpark_error::Result;
 use itertools::Itertools;
 
 use super::super::connection::Client;
@@ -81,6 +81,6 @@ impl Readers {
         let names = names.map(|(name, it)| (name.clone(), it.clone())).collect();
         let Self { cluster, snapshot, is_whole, .. } = *self;
         let asking = ReadersToRestore { cluster, snapshot, is_whole, names };
-        client.put(&["access", "readers"], &asking).await?.json().await.map_err(Error::bug)
+        client.put(&["access", "readers"], &asking).await?.json()
     }
 }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow_schema::Schema;
+use arrow_schema::{Schema, SchemaRef};
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::Reading;
+use ballpark_lake::{Reading, is_compared};
 use ballpark_sql::quoted;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -19,14 +19,21 @@ const SOUGHT_ROWS: usize = 1000;
 const COMPARED_COLUMNS: usize = 100;
 
 impl Job<'_> {
-    /// The copy may have left most rows out, or have many others, so each side is sought in the other. An upsert cannot double rows.
+    /// The copy may have left most rows out, or have many others, so each side is sought in the other. An upsert would not double them,
+    /// but would take back every change that has been made since.
     pub(super) async fn require_unseen_rows(&self, reading: &Arc<Reading>) -> Result<()> {
         let table = &self.target.table;
-        if !self.is_first_sync || self.target.upsert().is_some() {
+        if !self.is_first_sync {
             return Ok(());
         }
         let Some(columns) = self.client.schema(table).await? else { return Ok(()) };
-        if !(self.has_early_rows(reading).await? || self.is_in_files(reading, &columns).await?) {
+        let seeking = async {
+            Ok(self.has_early_rows(reading, &columns).await? || self.is_in_files(reading, &columns).await?)
+        };
+        if !seeking
+            .await
+            .map_err(|error: Error| error.during(format_args!("seeking these files' rows in {table}")))?
+        {
             return Ok(());
         }
         let advice = "first run `ballpark load` on them, with --replace if they are in already";
@@ -36,14 +43,12 @@ impl Job<'_> {
         Err(Error::user(Code::OtherSource, message))
     }
 
-    async fn has_early_rows(&self, reading: &Arc<Reading>) -> Result<bool> {
-        let (reading, files) = (reading.clone(), self.files.clone());
+    async fn has_early_rows(&self, reading: &Arc<Reading>, table: &SchemaRef) -> Result<bool> {
+        let (reading, files, table) = (reading.clone(), self.files.clone(), table.clone());
         let conditions =
-            spawn_blocking(move || reading.sample_conditions(files)).await.map_err(Error::bug)??;
-        // A row with a column that the table lacks is none of its own.
-        let unless_passing = |error: Error| if error.is_transient() { Err(error) } else { Ok(false) };
+            spawn_blocking(move || reading.sample_conditions(files, &table)).await.map_err(Error::bug)??;
         for condition in conditions {
-            if self.has_row_where(&condition).await.or_else(unless_passing)? {
+            if self.has_row_where(&condition).await? {
                 return Ok(true);
             }
         }
@@ -53,10 +58,7 @@ impl Job<'_> {
     /// Whether any file has one of a sample of the table's rows. That may take reading them all.
     async fn is_in_files(&self, reading: &Arc<Reading>, table: &Schema) -> Result<bool> {
         let sent = reading.schema();
-        if sent.fields().iter().any(|it| table.index_of(it.name()).is_err()) {
-            return Ok(false);
-        }
-        let compared = sent.fields().iter().filter(|it| !it.data_type().is_binary()).take(COMPARED_COLUMNS);
+        let compared = sent.fields().iter().filter(|it| is_compared(it, table)).take(COMPARED_COLUMNS);
         let compared = compared.map(|it| quoted(it.name())).collect_vec();
         if compared.is_empty() {
             return Ok(false);
