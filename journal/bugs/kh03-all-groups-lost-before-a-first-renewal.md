@@ -8,7 +8,7 @@
 
 **Cause.** `has_given_groups` in crates/server/src/oidc/renewals.rs begins false at each sign-in, so such a provider looks like one that gives no groups at renewals. Its renewals for other users would tell the two apart.
 
-**Fix.** A sign-in that has groups is renewed once before its session is given out. That shows whether renewals tell the groups.
+**Fix.** A sign-in that has groups is renewed once before its session is given out. That shows whether renewals tell the groups. If it fails, they are taken to.
 
 **Cost.** One more request to the provider for each sign-in.
 

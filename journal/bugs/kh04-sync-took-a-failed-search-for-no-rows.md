@@ -8,6 +8,6 @@
 
 **Cause.** Since the fix of KD04, `require_unseen_rows` in crates/ballpark/src/client/load/sync.rs takes every error that is not transient for "no such row". The conditions name the load's columns, so an old file's row is sought with `fee IS NULL` in a table that has no `fee`.
 
-**Fix.** Rows are compared by the columns that the files and the table share, and a search that fails ends the `sync`.
+**Fix.** Rows are compared by the columns of the table that have values in the files, and a search that fails ends the `sync`.
 
 **Test.** `KH04` in tests/defects/test_cut_clients.py.

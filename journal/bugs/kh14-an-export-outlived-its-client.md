@@ -8,6 +8,6 @@
 
 **Cause.** `ClientLiveness` needs a write at each heartbeat. `export` in crates/server/src/http/export.rs writes nothing until the answer is whole, so only TCP's keepalive, after 10 s, shows the cut.
 
-**Fix.** Open.
+**Fix.** While an export waits for its query, the kernel probes its client each second, and two unanswered probes count as for any other way in.
 
 **Test.** `KH14` in tests/defects/test_cut_clients.py.

@@ -47,7 +47,7 @@ ONLY_READS = re.compile(
     r"(select|with|from|values|show|describe|desc|explain)\b",
     re.IGNORECASE,
 )
-COMMENT_START = re.compile(r"[\s;(]*(?P<mark>/\*|--[^\r\n]*\r?\n)")
+COMMENT_START = re.compile(r"[\s;(]*(?P<mark>/\*|--[^\r\n]*[\r\n])")
 COMMENT_MARK = re.compile(r".*?(?P<mark>/\*|\*/)", re.DOTALL)
 #: A change that fails with another code, or that may be asked for again, has changed nothing.
 MAY_HAVE_CHANGED = ("outcome_unknown", "catalog_full", "unreachable")

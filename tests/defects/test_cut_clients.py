@@ -489,7 +489,6 @@ def test_KH13_a_restore_gives_a_view_no_group_that_its_author_has_lost(
 
 
 @pytest.mark.slow
-@open_bug("KH14: an export writes nothing while its query runs, so only TCP's keepalive shows that its client is gone")
 def test_KH14_the_work_of_an_export_stops_when_its_client_is_cut_off(nft: Callable, up: Up, tmp_path: Path) -> None:  # noqa: F811
     cluster = up("--workers 1")
     cluster.load("big", "SELECT i AS id, i % 1000 AS g FROM range(300000) r(i)")

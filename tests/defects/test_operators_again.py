@@ -166,9 +166,7 @@ def test_KI06_a_backup_that_succeeds_has_every_acknowledged_row(up, tmp_path, is
             assert [table["rows"] for table in tables if table["name"] == "t"] == [1]
 
 
-@pytest.mark.parametrize(
-    "has_a_new_column", [False, True]
-)
+@pytest.mark.parametrize("has_a_new_column", [False, True])
 def test_KI07_sync_does_not_double_a_copy_when_a_column_arrives(up, tmp_path, has_a_new_column):
     cluster, folder = up(FLAGS), tmp_path / "feed"
     folder.mkdir()

@@ -7,7 +7,9 @@ from harness import Refused
 @pytest.fixture(scope="module")
 def cluster(module_up):
     cluster = module_up("--workers 1 --copies 1")
-    cluster.load("bids", """SELECT i AS "Lane", ['van', 'reefer'][i % 2 + 1] AS "Equipment", i * 10 AS fee FROM range(6) r(i)""")
+    cluster.load(
+        "bids", """SELECT i AS "Lane", ['van', 'reefer'][i % 2 + 1] AS "Equipment", i * 10 AS fee FROM range(6) r(i)"""
+    )
     cluster.load("lanes", "SELECT i + 2 AS lane, i % 2 AS hub FROM range(3) r(i)")
     cluster.load("hubs", "SELECT i + 1 AS hub, i * 7 AS toll FROM range(2) r(i)")
     cluster.load("trips", "SELECT i AS id, i + 1 AS lane FROM range(4) r(i)")
@@ -44,7 +46,10 @@ def test_it_has_duckdbs_answer(cluster, sql):
     [
         ('SELECT "lane" FROM bids', "did you mean"),
         ('SELECT fee_x FROM (SELECT 1 AS "Fee_x", 2 AS "FEE_X")', "no column"),
-        ("SELECT 1 FROM trips JOIN lanes USING (lane) JOIN hubs USING (hub) JOIN hubs h ON TRUE WHERE hub = 1", "several"),
+        (
+            "SELECT 1 FROM trips JOIN lanes USING (lane) JOIN hubs USING (hub) JOIN hubs h ON TRUE WHERE hub = 1",
+            "several",
+        ),
         ("SELECT toll AS hub FROM lanes FULL JOIN hubs USING (hub) WHERE hub = 1", "cannot merge"),
         ("SELECT (SELECT hub) FROM lanes FULL JOIN hubs USING (hub)", "cannot merge"),
         ("SELECT SUM(fee) OVER (ORDER BY (fee, fee + 1)) FROM bids", "order it by the fields"),

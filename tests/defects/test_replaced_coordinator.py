@@ -1,6 +1,7 @@
 """A coordinator that was given up for lost, and started again elsewhere on an empty catalog, is still there."""
 
 import contextlib
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -32,22 +33,35 @@ def count(cluster, url):
 
 
 @contextlib.contextmanager
-def replacement(cluster, *moved_flags, name="coordinator-0"):
-    """Yields the URL and the process of a second coordinator, which is the only one that the workers join."""
+def replacement(cluster, *moved_flags, name="coordinator-0", meanwhile=None):
+    """Yields the URL and the process of a second coordinator, which is the only one that the workers join.
+
+    With something to do `meanwhile`, they join both, and that is done before the second starts.
+    """
     own = [word for word in command_of(cluster, "coordinator-0") if not word.startswith(("--data-", "--catalog-dir"))]
     folders = [f"--data-dir={cluster.folder}/new", f"--catalog-dir={cluster.folder}/new/catalog"]
     commands = [with_moved(own, "--listen", "--clients") + folders + [f"--name={name}"]]
     for worker in ("worker-0", "worker-1"):
-        commands.append(with_moved(command_of(cluster, worker), "--join", *moved_flags))
+        command = command_of(cluster, worker)
+        old_join = [word for word in command if word.startswith("--join=") and meanwhile]
+        commands.append(with_moved(command, "--join", *moved_flags) + old_join)
         cluster.kill(worker)
     with contextlib.ExitStack() as afterwards:
-        processes = []
-        for command in commands:
-            processes.append(afterwards.enter_context(subprocess.Popen(command)))
-            afterwards.callback(processes[-1].kill)
+
+        def start(command):
+            process = afterwards.enter_context(subprocess.Popen(command))
+            afterwards.callback(process.kill)
+            return process
+
+        process = None if meanwhile else start(commands[0])
+        for command in commands[1:]:
+            start(command)
+        if meanwhile:
+            meanwhile()
+            process = start(commands[0])
         url = elsewhere(cluster.urls[0])
         eventually(lambda: count(cluster, url) == 0)
-        yield url, processes[0]
+        yield url, process
 
 
 @pytest.fixture
@@ -164,9 +178,19 @@ def test_SG06_an_empty_table_is_not_exported_on_no_workers_word(cluster):
 def test_FD11_a_replacement_acknowledges_nothing_while_a_silent_worker_could_vouch_for_the_old_one(up, way_on):
     cluster = up("--workers 3 --partitions 1")
     cluster.sql("CREATE TABLE t (k BIGINT)")
-    cluster.pause("coordinator-0")
-    cluster.pause("worker-2")
-    with replacement(cluster, "--listen") as (url, _):
+    joins = cluster.log("coordinator-0").count("workers joined")
+
+    def cut_off_the_old_one():
+        eventually(
+            lambda: (
+                sum(map(int, re.findall(r'workers joined","workers":(\d+)', cluster.log("coordinator-0"))[joins:])) >= 2
+            )
+        )
+        cluster.sql("CREATE VIEW v AS SELECT 1")
+        cluster.pause("coordinator-0")
+        cluster.pause("worker-2")
+
+    with replacement(cluster, meanwhile=cut_off_the_old_one) as (url, _):
         last = cluster.last("INSERT INTO t VALUES (1)", url=url)
         assert last["error"]["code"] == "outcome_unknown" and "worker-2" in last["error"]["message"]
         if way_on == "retire":

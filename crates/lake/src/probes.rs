@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Field, Schema};
 use arrow::util::display::array_value_to_string;
 use ballpark_error::Result;
@@ -15,9 +15,12 @@ use crate::{File, Reading};
 const COMPARED_VALUES: usize = 32;
 const COMPARED_BYTES: usize = 200;
 
-/// Whether a file's rows and a table's are told apart by this column of the file. Bytes are not shown as SQL spells them.
-pub fn is_compared(column: &Field, table: &Schema) -> bool {
-    table.index_of(column.name()).is_ok() && !column.data_type().is_binary()
+/// Whether a file's rows and a table's are told apart by this column. One with no value may be the table's alone, and bytes
+/// are not shown as SQL spells them.
+fn is_compared(column: &Field, values: &ArrayRef, table: &Schema) -> bool {
+    table.index_of(column.name()).is_ok()
+        && values.null_count() < values.len()
+        && !column.data_type().is_binary()
 }
 
 impl Reading {
@@ -40,6 +43,16 @@ impl Reading {
         Ok(Arc::new(some).first_rows(files)?.is_some())
     }
 
+    /// The names of those by which these files' rows can be sought in the table.
+    pub fn compared_columns(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
+        let Some(rows) = self.first_rows(files)? else { return Ok(Vec::new()) };
+        let columns = rows.schema_ref().fields().iter().zip(rows.columns());
+        Ok(columns
+            .filter(|(it, values)| is_compared(it, values, table))
+            .map(|(it, _)| it.name().clone())
+            .collect())
+    }
+
     /// For a few early rows of the first, the middle and the last file, SQL conditions that only their like meet.
     pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
         let from = |at: usize| self.conditions_of_first_rows(files[at..].to_vec(), table);
@@ -54,13 +67,12 @@ impl Reading {
                 .fields()
                 .iter()
                 .zip(rows.columns())
-                .filter(|it| is_compared(it.0, table))
+                .filter(|(field, values)| is_compared(field, values, table) && values.is_valid(row))
                 .filter_map(|(field, values)| {
                     let text =
                         array_value_to_string(values, row).ok().filter(|it| it.len() <= COMPARED_BYTES)?;
                     let (name, text) = (quoted(field.name()), text.replace('\'', "''"));
                     match column_type_name(field) {
-                        _ if values.is_null(row) => Some(format!("{name} IS NULL")),
                         // JSON cannot be compared.
                         json if json == "JSON" => Some(format!("CAST({name} AS VARCHAR) = '{text}'")),
                         other => Some(format!("{name} = CAST('{text}' AS {other})")),

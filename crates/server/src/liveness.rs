@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::libc;
-use socket2::Socket;
+use socket2::{Socket, TcpKeepalive};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(700);
 /// On a local network they take about 0.8 s, and on a slower one longer. One lost packet is not enough.
@@ -27,6 +27,12 @@ impl ClientLiveness {
         let tcp = self.tcp();
         // What could not even leave this machine is retried as a probe.
         tcp.tcpi_retransmits.max(tcp.tcpi_probes) < UNANSWERED_RETRIES
+    }
+
+    /// For a way in that can write nothing until its answer is there. The kernel then sends the heartbeat.
+    pub fn probe(&self) {
+        let each_second = Duration::from_secs(1);
+        _ = self.0.set_tcp_keepalive(&TcpKeepalive::new().with_time(each_second).with_interval(each_second));
     }
 
     pub fn bytes_received(&self) -> u64 {

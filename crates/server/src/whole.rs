@@ -62,6 +62,10 @@ impl Gateway {
 
     async fn columns(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<SchemaRef> {
         check_length(sql)?;
+        // It has no columns, and has no plan either while a NULL stands in for its version.
+        if text::verb(sql) == "RESTORE" {
+            return Ok(Arc::new(Schema::empty()));
+        }
         self.gather_history_for(sql, caller).await;
         if let Some((_, plan, _)) = self.wrapper(sql, precision, caller).await? {
             return Ok(columns(&plan.schema, &[], precision));

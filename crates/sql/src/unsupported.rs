@@ -7,13 +7,13 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinConstraint,
     JoinOperator, NamedWindowExpr, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, Statement,
-    TableFactor, TableWithJoins, WindowSpec, WindowType,
+    TableFactor, TableWithJoins, Visit, WindowSpec, WindowType,
 };
 
 use super::limits::flow;
 use super::shorthand::{arguments, label, text_of};
 use super::times::unnested;
-use super::using::{Merged, joined_by, merged_by};
+use super::using::{Merged, joined_by, merged_by, tables_of};
 use crate::dialect::{ALL_PLACES, BARE_PLACES, lost_places};
 use crate::normalize;
 use crate::visit::visit_expressions;
@@ -302,9 +302,11 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
 /// takes that of the table whose name sorts first. `around` has what the joins that enclose this one are joined by.
 fn merges_columns(from: &TableWithJoins, around: &[Merged], select: &Select, query: &Query) -> bool {
     let is_named = |column: &Ident| {
-        let is_it = |expr: &Expr| matches!(expr, Expr::Identifier(it) if it.value.eq_ignore_ascii_case(&column.value));
-        let find = |expr: &Expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-        visit_expressions(select, find).is_break() || visit_expressions(&query.order_by, find).is_break()
+        // A subquery in the FROM has its own columns.
+        let subqueries = tables_of(&select.from).into_iter().map(|(table, _)| table);
+        let subqueries = subqueries.filter(|it| matches!(it, TableFactor::Derived { lateral: false, .. }));
+        uses_of(column, select) + uses_of(column, &query.order_by)
+            > subqueries.map(|it| uses_of(column, it)).sum()
     };
     let names_all = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
     // A join outside its parentheses would take the left side's too.
@@ -334,4 +336,14 @@ fn merges_columns(from: &TableWithJoins, around: &[Merged], select: &Select, que
                 from.joins[first..].iter().flat_map(joined_by).chain(around.to_vec()).collect();
             merges_columns(inner, &around, select, query)
         })
+}
+
+fn uses_of(column: &Ident, tree: &impl Visit) -> usize {
+    let mut uses = 0;
+    _ = visit_expressions(tree, |expr| {
+        uses +=
+            usize::from(matches!(expr, Expr::Identifier(it) if it.value.eq_ignore_ascii_case(&column.value)));
+        ControlFlow::<()>::Continue(())
+    });
+    uses
 }

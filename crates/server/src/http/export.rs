@@ -158,6 +158,7 @@ pub async fn export(
     };
     let snapshot = gateway.coordinator.snapshot_to_read(false).await;
     let snapshot = snapshot.inspect_err(|error| gateway.audit(&caller, "export", &sql).refused(error))?;
+    liveness.probe();
     let whole = gateway.whole(&sql, Precision::default(), &caller, liveness).await?;
     let schema = widely_known_columns(whole.rows.schema_ref());
     let is_behind = whole.notice.as_ref().is_some_and(|notice| notice.contains(HISTORY_IS_BEHIND));

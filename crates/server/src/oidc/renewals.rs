@@ -102,6 +102,8 @@ impl Oidc {
             && let Err(error) = self.ask_again(&user.name, renewal).await
         {
             tracing::info!(user = user.name, %error, "the provider has not renewed a sign-in");
+            // A session that ends too soon is the lesser harm.
+            renewal.has_given_groups = true;
         }
     }
 

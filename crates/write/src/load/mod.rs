@@ -51,6 +51,7 @@ pub(crate) use self::replace::replace_table;
 pub use self::request::LoadRequest;
 use crate::Writes;
 use crate::access::{Caller, Writer};
+use crate::backup::Backup;
 use crate::keys::{FewKeys, KeyCheck};
 use crate::transaction::OpenDrafts;
 
@@ -115,7 +116,14 @@ impl Writes {
                 .or(snapshot.tables.get(&request.table).map(|it| &it.schema));
             request.schema = upsert.stored_columns(&request.schema, columns)?;
         }
-        let table = request.definition(&snapshot, former)?;
+        let mut table = request.definition(&snapshot, former)?;
+        // A table that was given its primary key later may have no shard key.
+        if id.starts_with(Backup::LOAD_ID)
+            && request.shard_key.is_none()
+            && !snapshot.tables.contains_key(&request.table)
+        {
+            table.shard_key = None;
+        }
         if request.files.is_empty()
             && request.staging.is_none()
             && !snapshot.tables.contains_key(&request.table)

@@ -192,11 +192,7 @@ impl LoadRequest {
         let shard_key = column(&schema, "shard key", &self.shard_key)?;
         let time_column = column(&schema, "time column", &self.time_column)?;
         let table = Definition { name: self.table.clone(), schema, shard_key, time_column };
-        let mut table = table.keyed_by(&self.key_in(&table.schema)?)?;
-        // A table that was given its key later may have no shard key.
-        if self.load_id.as_ref().is_some_and(|id| id.starts_with(crate::backup::Backup::LOAD_ID)) {
-            table.shard_key = shard_key;
-        }
+        let table = table.keyed_by(&self.key_in(&table.schema)?)?;
         table.require_fit_time_column().map(|()| table)
     }
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow_schema::{Schema, SchemaRef};
+use arrow_schema::SchemaRef;
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{Reading, is_compared};
+use ballpark_lake::Reading;
 use ballpark_sql::quoted;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -56,10 +56,11 @@ impl Job<'_> {
     }
 
     /// Whether any file has one of a sample of the table's rows. That may take reading them all.
-    async fn is_in_files(&self, reading: &Arc<Reading>, table: &Schema) -> Result<bool> {
-        let sent = reading.schema();
-        let compared = sent.fields().iter().filter(|it| is_compared(it, table)).take(COMPARED_COLUMNS);
-        let compared = compared.map(|it| quoted(it.name())).collect_vec();
+    async fn is_in_files(&self, reading: &Arc<Reading>, table: &SchemaRef) -> Result<bool> {
+        let (sent, files, table) = (reading.clone(), self.files.clone(), table.clone());
+        let compared =
+            spawn_blocking(move || sent.compared_columns(files, &table)).await.map_err(Error::bug)??;
+        let compared = compared.iter().take(COMPARED_COLUMNS).map(|it| quoted(it)).collect_vec();
         if compared.is_empty() {
             return Ok(false);
         }
