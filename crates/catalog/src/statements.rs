@@ -153,7 +153,7 @@ impl Statements {
             saved.iter().filter(|it| it.key == NONE_SINCE).map(|it| it.subject.name()),
         );
         // A DROP that was sent again would take the restored table.
-        self.retain(|done| {
+        retain(&mut self.0, |_, done| {
             !restored.contains(&done.subject.name())
                 || done.subject.is_rows()
                 || done.outcome.starts_with("dropped")

@@ -362,7 +362,7 @@ impl Snapshot {
         let has_other_keys =
             if format >= 19 { self.owners_of_changed_tombstones(before) } else { HashSet::new() };
         let changes = Vec::from_iter(self.changed_tables(before));
-        let suspects = match is_first {
+        let suspects = match before.past.last_stamp.is_none() {
             true => Vec::from_iter(self.tables.values()),
             false => {
                 let tables = changes.iter().filter_map(|(old, new)| new.or(*old));
