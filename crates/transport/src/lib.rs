@@ -15,14 +15,17 @@
 //! A worker that cannot reach another goes through a coordinator that can (`way`, `relay`), and its callers notice nothing.
 //!
 //! Nothing else here retries. Only the caller knows which other node could answer. But what callers add because a node is
-//! late is paid from one [`Budget`].
+//! late is paid from one [`Budget`], and one [`Judge`] says which nodes are slow.
 
 mod backoff;
 mod budget;
 mod credentials;
+mod examination;
+mod judge;
 mod lease;
 mod link;
 mod peers;
+mod pulses;
 mod relay;
 mod router;
 mod server;
@@ -33,9 +36,11 @@ mod wire;
 pub use backoff::Backoff;
 pub use budget::{Budget, Extra};
 pub use credentials::Credentials;
+pub use judge::{Judge, Showing};
 pub use lease::Lease;
 pub use link::Traffic;
 pub use peers::Peers;
+pub use pulses::start_pulse_thread;
 pub use router::Router;
 pub use server::recent_mismatch;
 pub use stages::StageHost;
