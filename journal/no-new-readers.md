@@ -31,13 +31,23 @@ dbt builds `m__dbt_tmp`, renames `m` to `m__dbt_backup`, and renames the first t
 
 ## What is left
 
-- Once nothing is kept of a table, a restore [cannot know its later names](bugs/what-the-first-fixes-of-rights-missed.md), and closes it by all that it may have had. It misses one that the backup has closed already.
+- Once nothing is kept of a table, a restore goes by [the names that its own has been renamed to](bugs/ke09-a-restore-opened-a-table-that-took-a-closed-name.md).
 - `UNDROP` gives a table the readers that its name has now.
 
 tests/defects/test_rights_model.py holds all this to a model, by seeded histories.
 
 ## A grant and earlier versions (N13)
 
-A grant still opens the rows that were deleted in the day before it. A fix is possible, and was not built. A floor for each table, at its last grant, would take the versions from those
-who could read them all along, and with them their `RESTORE`. A floor for each grantee avoids that, but must be stored, follow renamings and the grants on schemas, and change what
-the manual promises of a grant. The test is marked as expected to fail, in tests/defects/test_no_new_readers.py.
+A grant used to open the rows that were deleted in the day before it.
+
+| Option | |
+|---|---|
+| A floor for each table, at its last grant | It takes the versions from those who could read them all along, and with them their `RESTORE`. |
+| A floor for each grantee | It must follow renamings and the grants on schemas, and a `REVOKE .. FROM PUBLIC` before a `GRANT` resets it. |
+| Whoever could read a version at any time while it was the present one | Tables begin open, so that is everybody for the rows that were loaded before the first `REVOKE`. |
+| **Whoever could read the table when something of that version was first removed** | Chosen. Insertions remove nothing, so a table that only grows has all its versions open, as before. |
+
+`catalog/past/readers.rs` keeps a table's former readers when an entry changes them, at most once for each version, and they go with the versions. A checkpoint has them at its end, and one without them opens as it did.
+It goes by grantees, so joining a group gives what the group could read. An admin's `RESTORE`, or a copy of an earlier version, shares on purpose. Any `ALTER`, and a gap left by thinning, count as removals.
+
+**Cost.** An entry that changes grants looks at each table that has earlier versions. **Test.** tests/defects/test_former_readers.py.

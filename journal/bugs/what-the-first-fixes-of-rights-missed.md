@@ -16,7 +16,4 @@
 
 **A table that is really called `public.orders` (KE06)** was not restored beside `orders`, since the command asked whether the name was free as a user would spell it. It now asks for the stored name too.
 
-**Open.** These came with the fixes too, and were found too late to be mended. Their tests, in test_closed_too_far.py and test_dotted_names.py, are expected to fail.
-
-- KE05: a dropped table `"eu.sales"` of a closed `public` is undropped with the grants of a schema `eu` that was created meanwhile. `UNDROP` should refuse a schema that is younger than the drop.
-- KE07: a view stops sharing when a column is dropped and added again, if it reads another table's column of that name. `uses_any` goes by the bare name.
+**Later.** [KE05](ke05-an-undrop-opened-a-table-under-a-new-schema.md), [KE07](ke07-a-view-stopped-sharing-over-another-tables-column.md) and [KE09](ke09-a-restore-opened-a-table-that-took-a-closed-name.md), whose record of renamings replaced the guess above.

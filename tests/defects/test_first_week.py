@@ -167,14 +167,12 @@ def test_JU09_the_name_that_an_error_suggests_works(up):
 # Ordinary requests that are refused
 
 
-@pytest.mark.xfail(reason="JU10")
 def test_JU10_a_spreadsheets_column_is_found_by_its_name(up):
     cluster = up(ONE)
     cluster.run("load", "private.bid", workbook(cluster, ["Lane", "Equipment"], [1, "van"]))
     assert cluster.sql("SELECT Equipment FROM private.bid") == [["van"]]
 
 
-@pytest.mark.xfail(reason="JU11")
 def test_JU11_a_lane_is_filtered_after_two_joins_with_using(up):
     cluster = up(ONE)
     freight(cluster)
@@ -182,7 +180,6 @@ def test_JU11_a_lane_is_filtered_after_two_joins_with_using(up):
     cluster.check(f"SELECT SUM(revenue - cost - fee) FROM {joins} WHERE lane_id = 5")
 
 
-@pytest.mark.xfail(reason="JU12")
 def test_JU12_an_interval_may_be_a_quarter(up):
     cluster = up(ONE)
     freight(cluster)
@@ -190,7 +187,6 @@ def test_JU12_an_interval_may_be_a_quarter(up):
     cluster.check(f"SELECT SUM(revenue - cost) FROM events WHERE event_time >= {start}")
 
 
-@pytest.mark.xfail(reason="JU13")
 def test_JU13_two_quarters_are_compared_by_a_full_join_with_using(up):
     cluster = up(ONE)
     freight(cluster)
@@ -210,7 +206,6 @@ def test_JU14_a_ratio_is_rounded_as_in_postgresql(up):
     assert float(got) == cluster.duckdb.execute(f"SELECT ROUND({ratio}, 4) FROM events").fetchone()[0]
 
 
-@pytest.mark.xfail(reason="JU15")
 def test_JU15_to_date_reads_the_pattern_that_to_char_writes(up):
     cluster = up(ONE)
     assert cluster.sql("SELECT to_char(DATE '2026-03-04', 'MM/DD/YYYY')") == [["03/04/2026"]]
@@ -241,9 +236,10 @@ def test_JU17_a_table_is_restored_by_the_name_that_sql_has_for_it(up, tmp_path, 
     assert cluster.sql("SELECT lane FROM last_night") == [[1]]
 
 
-@pytest.mark.xfail(reason="JB05")
 def test_JB05_the_history_calls_a_large_delete_a_delete(up):
     cluster = up(ONE)
     cluster.load("t", "SELECT i AS id FROM range(19990) r(i)")
     cluster.sql("DELETE FROM t WHERE id < 15000")
-    assert "delete" in max(cluster.sql("DESCRIBE HISTORY t"), key=lambda version: version[0])
+    cluster.sql("UPDATE t SET id = -id WHERE id < 19000")
+    latest = [version[3:] for version in cluster.sql("DESCRIBE HISTORY t")[:2]]
+    assert latest == [["update", 4990, 4000], ["delete", 4990, 15000]]

@@ -72,7 +72,11 @@ pub fn of_planner(error: DataFusionError, sql: &str) -> Error {
 }
 
 /// Those of DataFusion's messages that speak of its own workings, each as a pattern and what replaces it.
-const REWORDINGS: [(&str, &str); 9] = [
+const REWORDINGS: [(&str, &str); 10] = [
+    (
+        r".*Cannot run range queries on datatype: Struct.*",
+        "a window is ordered by a tuple only with a ROWS frame; order it by the fields",
+    ),
     (
         r#"(?i)Invalid input syntax for type interval: ("[^"]*quarter[^"]*")"#,
         "$1 is no interval; a quarter is 3 months",

@@ -5,7 +5,9 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Code, Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{DFSchema, plan_err};
 use datafusion::error::Result as Planned;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, Join, JoinConstraint, JoinOperator, ObjectName, OrderBy, OrderByKind, Select,
@@ -16,6 +18,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 
 use crate::normalize;
+use crate::shorthand::fill;
 use crate::visit::{Turn, visit_expressions, visit_own_expressions};
 
 /// `*`.
@@ -81,6 +84,97 @@ pub fn qualify_merged(select: &mut Select, order: Option<&mut OrderBy>) {
         let computed = keys.iter_mut().filter(|by| !matches!(by.expr, Expr::Identifier(_)));
         computed.for_each(|by| visit_own_expressions(by, qualify));
     }
+}
+
+/// The same in a WHERE, for the columns of later joins. Only the planner knows which table before such a join has the column.
+pub fn mark_merged(select: &mut Select) {
+    let [TableWithJoins { relation: _, joins }] = &select.from[..] else { return };
+    let is_plain = |join: &Join| {
+        keeping_left(join).is_some() && !matches!(join.join_operator, JoinOperator::AsOf { .. })
+    };
+    if !joins_of(&select.from).into_iter().all(is_plain) {
+        return;
+    }
+    let merged = joins.iter().flat_map(joined_by).flatten().counts();
+    visit_own_expressions(&mut select.selection, |expr, turn| {
+        if let (Turn::After, Expr::Identifier(name)) = (turn, &*expr)
+            && let Some(merges) = merged.get(&normalize(name))
+        {
+            let right = Expr::value(ast::Value::SingleQuotedString(normalize(name))).into();
+            let left = Expr::value(ast::Value::Number((merges + 1).to_string(), false)).into();
+            *expr = Expr::BinaryOp { left, op: ast::BinaryOperator::Custom(FIRST_OF.into()), right };
+        }
+    });
+}
+
+/// An operator that no text can spell, between a number of columns and their name.
+const FIRST_OF: &str = "first of";
+
+/// Takes the first of the columns that [`mark_merged`] has named, unless there is another that is not merged.
+#[derive(Debug)]
+pub struct FirstOfMerged;
+
+impl ExprPlanner for FirstOfMerged {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Planned<PlannerResult<RawBinaryExpr>> {
+        let name = raw.right.as_literal().and_then(|it| it.try_as_str()?);
+        let Some(name) =
+            name.filter(|_| matches!(&raw.op, ast::BinaryOperator::Custom(it) if it == FIRST_OF))
+        else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        match &schema.columns_with_unqualified_name(name)[..] {
+            all @ [first, ..] if raw.left == logical::lit(all.len() as i64) => {
+                Ok(PlannerResult::Planned(first.clone().into()))
+            }
+            _ => plan_err!("several tables here have a column {name}; write it with its table's name"),
+        }
+    }
+}
+
+/// The bare name of a column that a lone FULL or RIGHT JOIN merges is whichever side has a value.
+pub fn coalesce_merged(select: &mut Select, order: Option<&mut OrderBy>) {
+    let [TableWithJoins { relation, joins }] = &select.from[..] else { return };
+    let [join] = &joins[..] else { return };
+    let Some(JoinConstraint::Using(merged)) = keeping_both(join).filter(|_| keeping_left(join).is_none())
+    else {
+        return;
+    };
+    let Some(sides) = name_of(relation).zip(name_of(&join.relation)).map(|(a, b)| [a.clone(), b.clone()])
+    else {
+        return;
+    };
+    let mut merged = merged.iter().filter_map(|name| name.0.last()?.as_ident()).map(normalize).collect_vec();
+    // A name that another selected column has too is left to be refused.
+    merged.retain(|name| {
+        !select.projection.iter().any(|item| match item {
+            SelectItem::ExprWithAlias { alias: other, .. } => normalize(other) == *name,
+            SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => {
+                parts.last().map(normalize).as_ref() == Some(name)
+            }
+            SelectItem::UnnamedExpr(_) => false,
+            _ => true,
+        })
+    });
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr @ Expr::Identifier(_)) = item
+            && let Expr::Identifier(alias) = expr.clone()
+            && merged.contains(&normalize(&alias))
+        {
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
+    }
+    let mut coalesce = |expr: &mut Expr, turn| {
+        if let (Turn::After, Expr::Identifier(name)) = (turn, &*expr)
+            && merged.contains(&normalize(name))
+            && let [left, right] =
+                sides.clone().map(|side| Expr::CompoundIdentifier(vec![side, name.clone()]))
+            && let Some(either) = fill("COALESCE($1, $2)", &[&left, &right])
+        {
+            *expr = either;
+        }
+    };
+    visit_own_expressions(select, &mut coalesce);
+    order.into_iter().for_each(|order| visit_own_expressions(order, &mut coalesce));
 }
 
 /// Refuses the bare names of other merged columns, where DataFusion would take an alias for one, or the selected column of a

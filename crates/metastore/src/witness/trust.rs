@@ -12,6 +12,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
+use super::marks::RecallMarks;
+use crate::Metastore;
+
 const REPLY_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -21,31 +24,42 @@ pub struct Trust {
 }
 
 impl Trust {
-    /// Those of these workers that it does not give up.
-    pub(super) async fn awaited<'s>(&self, mut unheard: Vec<&'s Worker>) -> Vec<&'s Worker> {
-        let names = |name: &String, it: &Worker| {
-            [Some(&it.name), Some(&it.host), it.zone.as_ref()].contains(&Some(name))
-        };
-        unheard.retain(|worker| !self.lost.iter().any(|name| names(name, worker)));
-        let replies = join_all(Vec::from_iter(unheard.iter().map(|worker| knock(&worker.address)))).await;
-        if replies.contains(&Reply::HangsUp) {
-            // It may have woken just now, and is then about to be heard.
-            sleep(REPLY_WITHIN).await;
+    pub(super) fn names(&self, worker: &Worker) -> bool {
+        let names = [Some(&worker.name), Some(&worker.host), worker.zone.as_ref()];
+        self.lost.iter().any(|name| names.contains(&Some(name)))
+    }
+}
+
+impl Metastore {
+    /// Those of these workers whose addresses do not show that they are not running.
+    pub(super) async fn perhaps_running<'s>(&self, workers: Vec<&'s Worker>) -> Vec<&'s Worker> {
+        let asking = Vec::from_iter(workers.iter().map(|worker| self.may_be_running(worker)));
+        workers.into_iter().zip(join_all(asking).await).filter(|it| it.1).map(|it| it.0).collect()
+    }
+
+    async fn may_be_running(&self, worker: &Worker) -> bool {
+        match knock(&worker.address).await {
+            Reply::Refused => false,
+            Reply::None => true,
+            Reply::HangsUp => {
+                // It may have woken just now. This question needs no disk, which may be what keeps it from being heard.
+                sleep(REPLY_WITHIN).await;
+                !matches!(timeout(REPLY_WITHIN, self.order(worker, RecallMarks)).await, Ok(Err(_)))
+            }
         }
-        unheard.into_iter().zip(replies).filter(|(_, reply)| *reply == Reply::None).map(|it| it.0).collect()
     }
 }
 
 #[derive(PartialEq)]
-enum Reply {
+pub(super) enum Reply {
     /// Its host says that nothing listens there.
     Refused,
-    /// Some process runs there. If that is not heard, it is no worker of this coordinator's.
+    /// Some process runs there.
     HangsUp,
     None,
 }
 
-async fn knock(address: &str) -> Reply {
+pub(super) async fn knock(address: &str) -> Reply {
     let knocking = async {
         let mut stream = TcpStream::connect(address).await?;
         stream.shutdown().await?;
