@@ -169,6 +169,7 @@ class Client:
                 print(f"{time.strftime('%X')} sending load {len(took)} again", flush=True)
                 time.sleep(0.5)
             took.append(time.monotonic() - sent)
+            print(f"{time.strftime('%X')} a load took {took[-1]:.2f} s", flush=True)
             time.sleep(max(0, every - took[-1]))
         sql = f"SELECT COUNT(*) FROM shipment_events WHERE event_time >= DATE '2026-12-31' AND event_type = '{mark}'"
         counted = int(self.ballpark("query", sql, "--format=csv", stdout=subprocess.PIPE, check=True).stdout.split()[-1])

@@ -20,6 +20,7 @@ from meter import Meter
 from phases import note, phase
 from plan import Plan
 from report import report
+from timeline import Timeline
 
 # Each step is a method of that name. These are its flags, with their defaults.
 STEPS = {
@@ -50,6 +51,7 @@ STEPS = {
         "analysts": {"count": 200, "seconds": 480, "literals": 3, "seed": 2, "exact_time_out": 600, "judged": 1},
         "history": {},
     },
+    Timeline: {"ask": {"count": 200, "seconds": 480.0, "literals": 3, "seed": 2}, "recoveries": {"steps": "steps"}},
     Corrector: {"correct": {"seconds": 480.0, "every": 5.0}},
     Meter: {
         "costs": {"seed": 0, "until": 0.01, "patience": 40.0},
@@ -105,7 +107,7 @@ def main() -> int | None:
     if step == "report":
         return report(plan, **options)
     kind = next(kind for kind, steps in STEPS.items() if step in steps)
-    actor = kind(plan, me, *{Machine: (data, logs), Analysts: (logs, name), Meter: (logs, name)}.get(kind, ()))
+    actor = kind(plan, me, *{Machine: (data, logs), Analysts: (logs, name), Meter: (logs, name), Timeline: (logs, name)}.get(kind, ()))
 
     def give_up(*_) -> None:
         # An exception would wait for the threads that are still asking.
