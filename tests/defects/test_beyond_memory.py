@@ -65,7 +65,6 @@ def test_rows_that_tie_in_a_windows_order_spill(cluster):
     assert cluster.sql(f"SELECT MAX(length(w) + n), MIN(n) FROM ({rows})") == [[301006, 10]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frame that slides holds its rows")
 def test_W75_a_long_frame_that_slides_spills(cluster):
     call = "COUNT(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 300000 FOLLOWING)"
     rows = f"SELECT w, {call} AS n FROM (SELECT id, repeat('x', 1000) || id AS w FROM t)"

@@ -208,7 +208,6 @@ def test_JS04_a_merge_gets_through_beside_a_feed(start):
     assert last["rows"] == [["merged 800000 rows"]] and not feed.errors
 
 
-@pytest.mark.xfail(reason="JS05")
 @pytest.mark.slow
 def test_JS05_a_cancel_stops_an_aggregation_that_spills(start):
     cluster = start(2, "--workers 2 --partitions 4 --worker-flag=--threads=2 --worker-flag=--memory=8000")

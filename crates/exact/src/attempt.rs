@@ -23,6 +23,7 @@ use crate::optimize::{Network, with_inputs};
 use crate::physical::{Manner, Member, RECEIPTS, Setting};
 use crate::scan::{Fractions, Pieces, Reader};
 use crate::steps::{Results, Steps};
+use crate::unpaired::{may_be_unpaired, unpaired};
 use crate::{Sink, answer};
 
 /// For each so many members.
@@ -140,9 +141,10 @@ impl Attempt<'_> {
                 if may_drop_pairs(&logical) {
                     logical = fully_reduced(logical, moved).map_err(Error::bug)?;
                 }
-                logical = swept(logical, moved).map_err(Error::bug)?;
+                logical = swept(logical, moved).and_then(|it| unpaired(it, moved)).map_err(Error::bug)?;
             }
-            let is_watched = joins == Joins::Watched && (may_drop_pairs(&logical) || may_be_swept(&logical));
+            let is_watched = joins == Joins::Watched
+                && (may_drop_pairs(&logical) || may_be_swept(&logical) || may_be_unpaired(&logical));
             let spare_pairs = is_watched.then_some(SPARE_PAIRS.0 + SPARE_PAIRS.1 * share);
             let logical = with_inputs(logical, &plan, &pieces)?;
             let planner = setting.into_planner(known, pieces, spare_pairs);

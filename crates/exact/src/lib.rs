@@ -33,6 +33,7 @@ mod query;
 mod scan;
 mod spool;
 mod steps;
+mod unpaired;
 
 use std::sync::Arc;
 

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::answer;
 use crate::mapped::{checked_pieces, is_mapped, unmapped_bytes};
 use crate::node::{Asker, Sandbox, Spill};
-use crate::physical::{YieldAfterJoins, copied, stoppable, with_small_sets};
+use crate::physical::{MakeStoppable, copied, stoppable, with_small_sets};
 use crate::query::{Crowding, Lane, Lanes};
 use crate::spool::Spool;
 
@@ -103,6 +103,6 @@ impl Lane {
 pub async fn execute_here(session: &SessionState, plan: LogicalPlan) -> Result<SendableRecordBatchStream> {
     let plan = stoppable(with_small_sets(with_guards(plan)?)?)?;
     let physical = session.query_planner().create_physical_plan(&plan, session).await?;
-    let physical = YieldAfterJoins.optimize(physical, session.config_options())?;
+    let physical = MakeStoppable.optimize(physical, session.config_options())?;
     Ok(execute_stream(physical, session.task_ctx())?)
 }

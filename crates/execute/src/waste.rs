@@ -3,6 +3,7 @@
 //! No statistic foretells that. The query is then better off on the exact-only path, which can drop such rows before it pairs them.
 //! That costs it its estimates, so only steps that the exact-only path could take first are watched, and only gross waste counts.
 //! Each has a *balance*, which rises with the rows that it is given, and falls with those that it keeps and those that were read.
+//! That path can also count pairs without listing them, so a query of that kind may list only so many.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
@@ -20,7 +21,11 @@ const FOR_A_JOINED_ROW: i64 = 256;
 const FOR_A_READ_ROW: i64 = 8;
 
 /// Of one query on one worker.
-pub struct Waste(Vec<Watched>);
+pub struct Waste {
+    watched: Vec<Watched>,
+    /// What is left of [`WorkerPlan::most_pairs`].
+    spare_pairs: Option<AtomicI64>,
+}
 
 /// Steps are known by their addresses in the worker plan.
 struct Watched {
@@ -47,12 +52,13 @@ impl Watched {
 
 impl Waste {
     pub fn of(worker_plan: &WorkerPlan) -> Self {
-        let mut waste = Self(Vec::new());
+        let spare_pairs = worker_plan.most_pairs.map(|most| AtomicI64::new(most as i64));
+        let mut waste = Self { watched: Vec::new(), spare_pairs };
         waste.watch(worker_plan, &worker_plan.rows);
         for rows in worker_plan.lookups.iter().map(|it| &it.rows) {
             // All of a right side is kept before any left row can say which of it is wanted.
             let first = waste.watch(worker_plan, rows);
-            waste.0.extend(first.map(|first| Watched::new(worker_plan, None, rows, first)));
+            waste.watched.extend(first.map(|first| Watched::new(worker_plan, None, rows, first)));
         }
         waste
     }
@@ -69,14 +75,19 @@ impl Waste {
         }
         let first = self.watch(worker_plan, input);
         let below = first.filter(|_| drops_by_keys(worker_plan, step));
-        self.0.extend(below.map(|first| Watched::new(worker_plan, Some(step), input, first)));
+        self.watched.extend(below.map(|first| Watched::new(worker_plan, Some(step), input, first)));
         join.filter(|it| is_shuffled(worker_plan, it)).or(first).or(join)
     }
 
     /// For the rows that a step yields.
     pub fn note(&self, step: &Step, rows: usize) -> Result<()> {
+        if let (Step::Join(_), Some(spare)) = (step, &self.spare_pairs)
+            && spare.fetch_sub(rows as i64, Relaxed) < 0
+        {
+            return Err(Error::user(Code::WastedPairs, "a join lists very many pairs that could be counted"));
+        }
         let (step, rows) = (address(step), rows as i64);
-        for it in &self.0 {
+        for it in &self.watched {
             if Some(step) == it.step {
                 it.balance.fetch_sub(FOR_A_KEPT_ROW * rows, Relaxed);
             } else if Some(step) == it.first {
@@ -93,13 +104,13 @@ impl Waste {
 
     /// For the left rows that go into the shuffled join.
     pub fn note_shuffled(&self, rows: usize) {
-        for it in self.0.iter().filter(|it| it.first.is_none()) {
+        for it in self.watched.iter().filter(|it| it.first.is_none()) {
             it.balance.fetch_sub(FOR_A_JOINED_ROW * rows as i64, Relaxed);
         }
     }
 
     pub fn note_read(&self, input: usize, rows: u64) {
-        for it in self.0.iter().filter(|it| it.driver == input) {
+        for it in self.watched.iter().filter(|it| it.driver == input) {
             it.balance.fetch_sub(FOR_A_READ_ROW * rows as i64, Relaxed);
         }
     }

@@ -48,6 +48,8 @@ pub struct WorkerPlan {
     pub keeps_replicates: bool,
     /// Its left join may be one half of a FULL JOIN.
     pub is_of_full_join: bool,
+    /// How many its joins may yield on a worker, if the exact-only path could count them without listing them.
+    pub most_pairs: Option<u64>,
 }
 
 /// A key such as a month, by which rounds can be focused without computing it.

@@ -87,7 +87,7 @@ pub use names::{
     type_name,
 };
 pub use obstacle::{NESTED, Obstacle, Planned, SUBQUERY, obstacle, reason_against};
-pub use once::Once;
+pub use once::{Once, has, is_unsteady};
 pub use order::Outline;
 pub use parameters::{ParameterType, parameter_types};
 pub use parse::{as_written, make_printable};
@@ -96,9 +96,9 @@ pub use query::Typed;
 pub use reduction::{fully_reduced, has_one_sided_test, may_drop_pairs};
 pub use repeats::repeats_as;
 pub use scalar::{Scalar, widen};
-pub use sieves::Moved;
+pub use sieves::{Moved, is_fixed, may_fail};
 pub use substitute::{constants, substitute};
-pub use sweep::{Sweep, may_be_swept, swept};
+pub use sweep::{Sweep, has_one_inequality, may_be_swept, swept, with_partners_summed};
 pub use times::has_zone;
 pub use unsupported::require_unrounded_constants;
 pub use versions::moment;

@@ -12,8 +12,8 @@ use super::checked::NESTED_LOOP;
 
 /// Every operator may have this much, whatever the others hold.
 const GRANTED_BYTES: usize = 8 << 20;
-/// An aggregate cannot spill while it merges what it has spilled, and then holds blocks of 2 MiB for each key of text.
-const GRANTED_TO_MERGE: usize = 32 << 20;
+/// An aggregate holds blocks of 2 MiB for each key of text, however few its groups.
+const GRANTED_TO_GROUP: usize = 32 << 20;
 /// A sort sets this much aside for its merge before it takes a row, and cannot do with less. To spill the rows that it has
 /// taken it must merge them, and holds a copy of their keys meanwhile. So it may have as much again as those can be.
 const GRANTED_TO_SORT: usize = 10 << 20;
@@ -57,7 +57,7 @@ impl MemoryPool for Budget {
         ballpark_memory::carry_on()?;
         let name = reservation.consumer().name();
         let granted = match name {
-            _ if name.contains("Aggregate") && !name.contains("Partial") => GRANTED_TO_MERGE,
+            _ if name.contains("Aggregate") && !name.contains("Partial") => GRANTED_TO_GROUP,
             _ if name.starts_with("ExternalSorterMerge") => GRANTED_TO_SORT + self.bytes,
             // It must not spill, and counts the whole of each buffer that a batch points into. The node's limit judges it.
             _ if name.starts_with(NESTED_LOOP) => usize::MAX,
@@ -105,7 +105,7 @@ mod tests {
         let budget: Arc<dyn MemoryPool> = Arc::new(Budget::new(512 << 20, false));
         let register = |name: &str| MemoryConsumer::new(name).with_can_spill(true).register(&budget);
         let _others = ["RepartitionExec[0]"; 10].map(register);
-        let aggregate = register("FinalHashAggregateStream[0]");
+        let aggregate = register("Aggregate[0]");
         aggregate.try_grow(512 << 20)?;
         assert!(aggregate.try_grow(1).is_err());
         Ok(())

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::drained::Drained;
 use super::fragment::{Fragment, FragmentExec, Steps};
+use super::groups::Groups;
 use super::opaque::{BARRIER, OPAQUE, Opaque};
 use super::pairs::Pairs;
 use super::partitions::ByPartition;
@@ -34,6 +35,7 @@ enum Step {
     Pairs(u64),
     Drained,
     ByPartition,
+    Groups,
 }
 
 #[derive(Debug)]
@@ -54,6 +56,7 @@ impl PhysicalExtensionCodec for Codec {
             (Step::Pairs(spare), [input]) => Pairs { spare }.over(input.clone()),
             (Step::Drained, [input]) => Drained.over(input.clone()),
             (Step::ByPartition, [input]) => ByPartition.over(input.clone()),
+            (Step::Groups, [input]) => Groups.over(input.clone()),
             (Step::Sink(order), [input]) => Sunk(order).over(input.clone()),
             (Step::Scan(scan), []) => ScanExec::of(scan)?,
             (Step::Batches(rows), []) => BatchesExec::of(Arc::new(Batches::decode(&rows)?)),
@@ -81,6 +84,8 @@ impl PhysicalExtensionCodec for Codec {
             Step::Drained
         } else if let Some(ByPartition) = kind_of(&node) {
             Step::ByPartition
+        } else if let Some(Groups) = kind_of(&node) {
+            Step::Groups
         } else if let Some(Sunk(order)) = kind_of(&node) {
             Step::Sink(order.clone())
         } else if let Some(ScanExec { leaf, .. }) = node.downcast_ref() {

@@ -19,7 +19,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::BatchesExec;
 use super::fragment::{Fragment, Steps};
-use super::interrupt::YieldAfterJoins;
+use super::interrupt::MakeStoppable;
 use super::pairs::Pairs;
 use super::through::{Plan, Through};
 use crate::scan::{Pieces, ScanExec, copied_bytes};
@@ -120,7 +120,7 @@ impl Fuse {
             Some(&input) => self.pieces.in_runs(input),
             None => self.pieces.by_partition(&inputs),
         };
-        let plan = YieldAfterJoins.optimize(plan, options)?;
+        let plan = MakeStoppable.optimize(plan, options)?;
         let (steps, streams) = (Arc::new(Steps::new(plan)), options.execution.target_partitions);
         Ok(Fragment { steps, units, replayed: Vec::new(), streams }.into_plan())
     }

@@ -26,6 +26,7 @@ use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec};
 
 use super::first_seen::FirstSeen;
+use super::groups::with_groups_hashed;
 use super::ignore_nulls::IgnoringNulls;
 use crate::node::Sandbox;
 
@@ -180,27 +181,29 @@ impl Accumulator for WhileOpen {
     }
 }
 
+/// Has each join yield as it gives rows, and each aggregate spill [in steps](super::groups).
 #[derive(Debug)]
-pub struct YieldAfterJoins;
+pub struct MakeStoppable;
 
-impl PhysicalOptimizerRule for YieldAfterJoins {
+impl PhysicalOptimizerRule for MakeStoppable {
     fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
-        plan.transform_up(|node| {
-            let is_join = node.is::<HashJoinExec>()
-                || node.is::<SortMergeJoinExec>()
-                || node.is::<NestedLoopJoinExec>()
-                || node.is::<CrossJoinExec>();
-            Ok(if is_join {
-                Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)
-            } else {
-                Transformed::no(node)
+        with_groups_hashed(plan)?
+            .transform_up(|node| {
+                let is_join = node.is::<HashJoinExec>()
+                    || node.is::<SortMergeJoinExec>()
+                    || node.is::<NestedLoopJoinExec>()
+                    || node.is::<CrossJoinExec>();
+                Ok(if is_join {
+                    Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)
+                } else {
+                    Transformed::no(node)
+                })
             })
-        })
-        .data()
+            .data()
     }
 
     fn name(&self) -> &str {
-        "yield_after_joins"
+        "make_stoppable"
     }
 
     fn schema_check(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Ends an attempt in which a join lists far more pairs than it takes rows. They may be those of a hot key that another join
 //! drops, so the next attempt begins with [a full reduction](ballpark_sql::fully_reduced). Likewise if an EXISTS tries very many,
-//! which [a sort](ballpark_sql::swept) could spare it.
+//! which [a sort](ballpark_sql::swept) could spare it. And the next attempt lists no pairs that are [only counted, or come too late](crate::unpaired).
 
 use std::iter::successors;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
 use ballpark_error::{Code, Error};
-use ballpark_sql::{Sweep, has_one_sided_test, in_turn};
+use ballpark_sql::{Sweep, has_one_inequality, has_one_sided_test, in_turn};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
@@ -51,10 +51,12 @@ pub fn counting_tries() -> ScalarUDF {
     create_udf("counting_tries", types, DataType::Boolean, Volatility::Immutable, Arc::new(count))
 }
 
-/// With [`counting_tries`] around the condition of each EXISTS that a sort could answer, and of each outer join that tests one side.
+/// With [`counting_tries`] around the condition of each join that a sort could answer, and of each outer join that tests one side.
 pub fn with_tries_counted(plan: LogicalPlan, counter: &ScalarUDF, spare: u64) -> Result<LogicalPlan> {
     plan.transform_up(|step| match step {
-        LogicalPlan::Join(mut join) if Sweep::of_join(&join).is_some() || has_one_sided_test(&join) => {
+        LogicalPlan::Join(mut join)
+            if Sweep::of_join(&join).is_some() || has_one_sided_test(&join) || has_one_inequality(&join) =>
+        {
             join.filter = join.filter.map(|test| {
                 let each =
                     test.column_refs().into_iter().min().cloned().map(Expr::Column).unwrap_or_default();

@@ -46,11 +46,12 @@ use super::drained::with_shuffles_drained;
 use super::first_rows::{FirstRow, with_first_rows};
 use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
-use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
+use super::interrupt::{MakeStoppable, Stoppable, stoppable, while_open};
 use super::opaque::Barriers;
 use super::pairs::{counting_tries, with_tries_counted};
 use super::partitions::SpillWindows;
 use super::percentiles::with_shared_percentiles;
+use super::repeated::Repeated;
 use super::sink::Sunk;
 use super::string_agg::SortedStringAgg;
 use super::tallies::with_distinct_keys;
@@ -105,6 +106,7 @@ pub struct Setting {
     config: SessionConfig,
     environment: Arc<RuntimeEnv>,
     manner: Manner,
+    row_bytes: usize,
     tries: Arc<ScalarUDF>,
 }
 
@@ -160,7 +162,13 @@ impl Setting {
         optimizer.enable_join_dynamic_filter_pushdown = false;
         optimizer.enable_topk_dynamic_filter_pushdown = false;
         optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-        Ok(Self { config, environment: sandbox.environment.clone(), manner, tries: counting_tries().into() })
+        Ok(Self {
+            config,
+            environment: sandbox.environment.clone(),
+            manner,
+            row_bytes,
+            tries: counting_tries().into(),
+        })
     }
 
     fn builder(&self, config: SessionConfig) -> SessionStateBuilder {
@@ -176,7 +184,9 @@ impl Setting {
                     .map(Arc::new),
             );
             all.extend([Quantile::Continuous, Quantile::Discrete].map(|it| Arc::new(Quantiles(it).into())));
-            all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
+            all.iter()
+                .flat_map(|function| [function.clone(), Stoppable::of(function), Repeated::of(function)])
+                .collect()
         });
         let mut windows = SessionStateDefaults::default_window_functions();
         windows.push(Arc::new(Thinned.into()));
@@ -307,10 +317,10 @@ impl Planner {
         let most_kept = if self.setting.manner != Manner::Quick { self.batch_rows() } else { usize::MAX };
         let mut rules = trusted_rules(most_kept);
         if spills_windows {
-            rules.insert(1, Arc::new(SpillWindows));
+            rules.insert(1, Arc::new(SpillWindows { row_bytes: self.setting.row_bytes }));
         }
         rules.insert(0, self.fuse.clone());
-        rules.push(Arc::new(YieldAfterJoins));
+        rules.push(Arc::new(MakeStoppable));
         rules
     }
 }

@@ -55,6 +55,7 @@ pub fn worker_plan(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) 
         preferred_key: None,
         keeps_replicates: false,
         is_of_full_join: false,
+        most_pairs: None,
     };
     match &sums.counted_key {
         Some(key) if sums.measures.iter().any(|it| matches!(it, measures::Measure::Keys(_))) => {

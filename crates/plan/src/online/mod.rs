@@ -14,6 +14,7 @@
 //! firsts      the extremes and first rows of shard keys, for those two
 //! design      which rows are read sooner, and how much the others can add (by `ends` and `stored_sizes`)
 //! fold        those sums taken below the joins, where that saves work
+//! pairs       how many the joins may list, before the exact-only path would be quicker
 //! lower       names to column numbers: the worker plan
 //! ```
 //!
@@ -37,6 +38,7 @@ mod measures;
 mod monotone;
 mod naming;
 mod one_pass;
+mod pairs;
 mod pilot;
 mod projection;
 mod quotients;
@@ -243,6 +245,7 @@ fn laid_out(
     worker_plan.key_values = query.groups.iter().map(|key| ranges::distinct(key, &scope) as u64).collect();
     if by_key.is_none() {
         worker_plan.periods = monotone::periods(&query.groups, chain.driver, &scope);
+        worker_plan.most_pairs = pairs::most_worth_listing(&query.groups, &query.aggregates, &chain, &scope);
     }
     design.apply(&mut worker_plan, groups_are_keys, &scope)?;
     worker_plan.sizings[worker_plan.rows.driver()].units.span_loads = key_of_a_group.is_some();

@@ -247,8 +247,10 @@ impl Run {
                 Ending::Exact(self.start_again_exactly("it has outgrown the memory for them").await?)
             }
             Err(error) if error.code == Code::WastedPairs => Ending::Exact(
-                self.start_again_exactly("one of its joins lists very many pairs that another may drop")
-                    .await?,
+                self.start_again_exactly(
+                    "one of its joins lists very many pairs that the answer does not need",
+                )
+                .await?,
             ),
             Err(error) if error.code == Code::Disagreement => {
                 tracing::error!(%error, "workers disagree");

@@ -11,10 +11,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{concat, concat_batches, partition};
 use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -32,12 +33,17 @@ use crate::scan::copied_bytes;
 
 /// DataFusion may take some 64 bytes for each value that it computes, however narrow the rows.
 const MOST_HELD: (usize, usize) = (4 << 20, 64 << 10);
+/// A call that streams holds all the columns of its frame's rows. One that waits holds only its own, but of the whole partition.
+const MOST_IN_A_FRAME: usize = 64 << 20;
 
 type Call = Arc<dyn WindowExpr>;
 
 /// For a plan whose windows have their sorts.
 #[derive(Debug)]
-pub struct SpillWindows;
+pub struct SpillWindows {
+    /// The most that a row may take.
+    pub row_bytes: usize,
+}
 
 impl PhysicalOptimizerRule for SpillWindows {
     fn name(&self) -> &str {
@@ -45,7 +51,7 @@ impl PhysicalOptimizerRule for SpillWindows {
     }
 
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        plan.transform_up(|step| split(step).map(Transformed::yes)).data()
+        plan.transform_up(|step| split(step, self.row_bytes).map(Transformed::yes)).data()
     }
 
     fn schema_check(&self) -> bool {
@@ -54,13 +60,17 @@ impl PhysicalOptimizerRule for SpillWindows {
 }
 
 /// The calls that stream go first. Both windows share the one sort, and so break its ties alike.
-fn split(step: Plan) -> Result<Plan> {
+fn split(step: Plan, row_bytes: usize) -> Result<Plan> {
     let whole = step.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr);
     let Some(calls) = whole.or(step.downcast_ref().map(BoundedWindowAggExec::window_expr)) else {
         return Ok(step);
     };
-    let (streaming, waiting): (Vec<_>, Vec<_>) =
-        (0..calls.len()).partition(|&at| calls[at].uses_bounded_memory() && !is_total(&calls[at]));
+    let streams = |call: &Call| {
+        call.uses_bounded_memory()
+            && !is_total(call)
+            && rows_held(call).saturating_mul(row_bytes) <= MOST_IN_A_FRAME
+    };
+    let (streaming, waiting): (Vec<_>, Vec<_>) = (0..calls.len()).partition(|&at| streams(&calls[at]));
     if waiting.is_empty() {
         return Ok(step);
     }
@@ -80,6 +90,21 @@ fn split(step: Plan) -> Result<Plan> {
         (Arc::new(Column::new(name, at)) as Arc<dyn PhysicalExpr>, name.clone())
     });
     Ok(Arc::new(ProjectionExec::try_new(columns, rows)?))
+}
+
+/// By a frame of so many rows before or after the current one, while it streams.
+fn rows_held(call: &Call) -> usize {
+    let frame = call.get_window_frame();
+    let reach = |bound: &WindowFrameBound| match bound {
+        WindowFrameBound::Preceding(ScalarValue::UInt64(Some(rows)))
+        | WindowFrameBound::Following(ScalarValue::UInt64(Some(rows)))
+            if frame.units != WindowFrameUnits::Range =>
+        {
+            *rows as usize
+        }
+        _ => 0,
+    };
+    reach(&frame.start_bound).saturating_add(reach(&frame.end_bound))
 }
 
 /// Runs in the place of the window below it, which is there because DataFusion can send that to a worker.
