@@ -62,7 +62,6 @@ def test_KG01_a_coordinator_that_restarts_beside_a_full_catalog_answers_queries(
         raise StillOpen(found)
 
 
-@still_open("KG02: a plan with estimates sums each use of a total apart")
 def test_KG02_a_total_of_floats_equals_itself_in_a_query_with_estimates(cluster):
     floats = "(hash(i) % 1000003) / 7.3 * pow(10, i % 7)"
     cluster.load("events", f"SELECT i AS id, {floats} AS f FROM range(300000) r(i)", "--shard-key id")

@@ -35,7 +35,7 @@ def cluster(module_up):
         f"SELECT COUNT(*), SUM(b.x) FROM {INNER} WHERE a.g IN (SELECT g FROM c WHERE id < 2) OR b.g = 0",
         f"SELECT COUNT(*), SUM(a.x), MEDIAN(b.d) FROM {INNER} AND a.x >= b.x",
         "SELECT COUNT(*), SUM(a.x), COUNT(b.x) FROM a LEFT JOIN b ON a.k = b.k AND a.x - 20 < b.x",
-        f"SELECT COUNT(*), MEDIAN(b.x), SUM(a.x) FROM {INNER} WHERE a.g + b.g > 3",
+        f"SELECT COUNT(*), MEDIAN(b.x), SUM(a.x) FROM {INNER} WHERE a.g + b.g < 4",
         f"SELECT DISTINCT a.g, b.x % 4 FROM {INNER}",
         f"SELECT b.g, arg_max(a.id, a.f), arg_min(b.s, b.f) FROM {INNER} GROUP BY 1",
         f"SELECT a.g, arg_max(a.g, b.f), arg_max(b.s, b.f) FROM {INNER} GROUP BY 1",

@@ -4,7 +4,7 @@
 //! JOIN breaks ties as the rows come, and `random()` is new each time. So such a part is put under a [`Once`], through which no
 //! rule moves anything. It is run for one of its places, and its rows stand in all of them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -146,13 +146,7 @@ pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// For an exact answer, in which even the last digit of a grand total must be the same at each use.
 pub fn mark_totals(plan: &LogicalPlan) -> Result<LogicalPlan> {
     fn is_total(step: &LogicalPlan) -> bool {
-        let LogicalPlan::Aggregate(it) = step else { return false };
-        it.group_expr.is_empty()
-            && it.aggr_expr.iter().any(|call| {
-                let Expr::AggregateFunction(call) = call.clone().unalias() else { return false };
-                let is_float = |arg: &Expr| arg.get_type(it.input.schema()).is_ok_and(|of| of.is_floating());
-                call.params.args.iter().any(is_float) && !STEADY.contains(&call.func.name())
-            })
+        !float_totals(step).is_empty()
     }
     let mut totals = Vec::new();
     plan.apply_with_subqueries(|step| {
@@ -163,6 +157,41 @@ pub fn mark_totals(plan: &LogicalPlan) -> Result<LogicalPlan> {
         return Ok(plan.clone());
     }
     mark_where(unmark(plan.clone())?, |step| is_unsteady(step) || is_total(step))
+}
+
+/// The calls of a grand total whose last digit depends on the order of its rows.
+fn float_totals(step: &LogicalPlan) -> Vec<AggregateFunction> {
+    match step {
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => rounded_calls(it).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Whether two of these plans take the same total of floats, so that they might not agree if each were run by itself.
+pub fn share_a_total<'a>(plans: impl Iterator<Item = &'a LogicalPlan>) -> bool {
+    let totals = |plan: &LogicalPlan| {
+        let mut totals = HashSet::new();
+        _ = plan.apply_with_subqueries(|step| {
+            totals.extend(float_totals(step).into_iter().map(|call| (call, rows_of(step))));
+            Ok(TreeNodeRecursion::Continue)
+        });
+        totals
+    };
+    !plans.flat_map(totals).all_unique()
+}
+
+/// The tables and conditions beneath an aggregate, without the columns, of which each use keeps only its own.
+fn rows_of(aggregate: &LogicalPlan) -> Vec<String> {
+    let mut parts = Vec::new();
+    _ = aggregate.apply(|step| {
+        match step {
+            LogicalPlan::TableScan(it) => parts.push(format!("{} {:?}", it.table_name, it.filters)),
+            LogicalPlan::Filter(_) | LogicalPlan::Join(_) => parts.push(step.display().to_string()),
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    parts
 }
 
 fn mark_where(plan: LogicalPlan, is_unsteady: fn(&LogicalPlan) -> bool) -> Result<LogicalPlan> {
@@ -304,10 +333,14 @@ pub fn breaks_ties(step: &LogicalPlan) -> bool {
 
 fn rounds_by_order(step: &LogicalPlan) -> bool {
     let LogicalPlan::Aggregate(it) = step else { return false };
-    let is_float = |arg: &Expr| arg.get_type(it.input.schema()).is_ok_and(|of| of.is_floating());
     // The last digit of a grand total picks no group, and a block may need its value first.
-    !it.group_expr.is_empty()
-        && calls(it).any(|call| call.params.args.iter().any(is_float) && !STEADY.contains(&call.func.name()))
+    !it.group_expr.is_empty() && rounded_calls(it).next().is_some()
+}
+
+fn rounded_calls(aggregate: &Aggregate) -> impl Iterator<Item = AggregateFunction> {
+    let is_float = |arg: &Expr| arg.get_type(aggregate.input.schema()).is_ok_and(|of| of.is_floating());
+    calls(aggregate)
+        .filter(move |call| call.params.args.iter().any(is_float) && !STEADY.contains(&call.func.name()))
 }
 
 fn calls(aggregate: &Aggregate) -> impl Iterator<Item = AggregateFunction> {
