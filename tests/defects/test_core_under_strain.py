@@ -1,11 +1,13 @@
-"""A catalog that is full, and what the fixes of totals and of a first `sync` left."""
+"""A catalog or a disk that is full, and what the fixes of totals and of a first `sync` left."""
 
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import Refused, eventually
+from harness import Cluster, Refused, eventually
+from test_full_catalog import alone, fill, small_disk
 from test_remnants import StillOpen
 
 
@@ -132,3 +134,33 @@ def test_KG06_an_upsert_takes_a_select_with_no_from(cluster):
     found = outcome(cluster, "INSERT INTO counts SELECT 2, 1 ON CONFLICT (id) DO NOTHING")
     if found != [["inserted 1 row"]]:
         raise StillOpen(found)
+
+
+def stop_a_coordinator_whose_disk_is_full(folder):
+    disk = small_disk(Path(folder) / "cluster/data/coordinator-0")
+    cluster = Cluster(folder, "--workers 2 --coordinators 2 --partitions 1")
+
+    def rows_after_a_stop(word):
+        for n in range(20):
+            cluster.sql(f"SELECT {n} AS {word}, '{'x' * 2000}' AS padding")
+        cluster.manage("stop", "coordinator-0")
+        (disk / "filler").unlink(missing_ok=True)
+        cluster.start("coordinator-0")
+
+        def whole_answer():
+            end = cluster.last(f"SELECT COUNT(*) FROM query_history WHERE statement LIKE '%{word}%padding'")
+            return not end.get("notice") and end["rows"]
+
+        eventually(lambda: outcome(cluster, "SELECT 1") == [[1]])
+        return eventually(whole_answer)[0][0]
+
+    assert rows_after_a_stop("roomy") == 20
+    fill(disk)
+    (Path(folder) / "rows").write_text(str(rows_after_a_stop("cramped")))
+
+
+@still_open("KG07: rows that the disk has not taken stay in memory, and are neither copied nor handed over")
+def test_KG07_the_history_of_queries_outlasts_the_stop_of_a_coordinator_whose_disk_is_full(tmp_path):
+    alone(stop_a_coordinator_whose_disk_is_full, tmp_path)
+    if (rows := (tmp_path / "rows").read_text()) != "20":
+        raise StillOpen(rows)
