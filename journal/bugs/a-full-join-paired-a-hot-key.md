@@ -15,5 +15,5 @@ Always making a one-sided condition a key would ask it of rows that have no part
 
 **Test.** `test_CH08_*` in tests/defects/test_hot_keys.py.
 
-**What is left.** Pairs that are wanted are all listed: `COUNT(*)` of an outer join is not aggregated below it, as that of an inner join is. So are those of a full join beneath another.
+**What is left.** Pairs that are only counted or summed [have a remedy of their own](../pairs-that-are-only-counted.md). Those that a test drops from a full join beneath another are all listed.
 Where every row of both sides is a kind of its own, as under `a.x <> b.x`, the trial lists as many pairs as the join.

@@ -18,5 +18,5 @@ for memory, ran on without bound, since nothing was kept. `54134b9c` removed it.
 
 **Cost.** None at a first attempt. A later one writes each partition of over 4 MiB once more, and the last sorts the rows once for each value that has percentiles.
 
-**What is left.** One side of a join with no equality, which was not tried. A percentile under `DISTINCT` or grouping sets. A frame that slides holds its rows, and one that runs from near the row to
-the partition's end holds the partition's values, though not its other columns.
+**What is left.** One side of a join with no equality, which was not tried. A percentile under `DISTINCT` or grouping sets. A `RANGE` frame that slides holds its rows. One of over 64 MiB of `ROWS`, and one that runs from near the row to
+the partition's end, hold the partition's values, though not its other columns.

@@ -8,6 +8,6 @@
 
 **Cause.** Only an exact plan is marked, by `mark_totals` in crates/sql/src/once.rs. A plan with estimates answers each use as a subquery of its own, and its last update is the exact answer.
 
-**Fix.** Open.
+**Fix.** A query has no estimates if two different subqueries that it would answer first take the same total of floats (`share_a_total`). Those that take different totals of one CTE, such as its mean and its deviation, keep theirs.
 
 **Test.** `KG02` in tests/defects/test_core_under_strain.py.

@@ -8,6 +8,8 @@
 
 **Cause.** In format 18 a change of deleted keys alone made no version of their table, and `tombstones_of` in crates/catalog/src/past/revert.rs goes by when the table's version was made, and not by the number that was asked for. That format's checkpoints also seem to keep no receipt of an undone load.
 
-**Fix.** Open.
+**Fix.** A `RESTORE` takes the deleted keys of the moment that was asked for.
+
+**Open.** The id of a load that the last release undid. Its checkpoint has no record of it, so nothing can bring it back. That lasts while its versions are kept, a day by default.
 
 **Test.** `KI14` in tests/defects/test_operators_again.py. It opens a folder that 9b80bfc7 wrote. Its controls make the same changes on this release.

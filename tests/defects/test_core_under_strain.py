@@ -158,7 +158,6 @@ def stop_a_coordinator_whose_disk_is_full(folder):
     (Path(folder) / "rows").write_text(str(rows_after_a_stop("cramped")))
 
 
-@still_open("KG07: rows that the disk has not taken stay in memory, and are neither copied nor handed over")
 def test_KG07_the_history_of_queries_outlasts_the_stop_of_a_coordinator_whose_disk_is_full(tmp_path):
     alone(stop_a_coordinator_whose_disk_is_full, tmp_path)
     if (rows := (tmp_path / "rows").read_text()) != "20":

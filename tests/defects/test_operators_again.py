@@ -326,8 +326,17 @@ def make_mistakes(cluster):
     eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
 
 
-@pytest.mark.parametrize("table", ["keyed", "plain"])
-@pytest.mark.parametrize("is_upgraded", fails("KI14: the last release's versions lack what a RESTORE now goes by"))
+@pytest.mark.parametrize(
+    ("table", "is_upgraded"),
+    [
+        ("keyed", False),
+        ("keyed", True),
+        ("plain", False),
+        pytest.param(
+            "plain", True, marks=pytest.mark.xfail(reason="KI14: the last release forgot an undone load's id")
+        ),
+    ],
+)
 def test_KI14_a_restore_after_an_upgrade_brings_back_deleted_keys_and_load_ids(up, table, is_upgraded):
     cluster = up(f"{FLAGS} {BRIEF_HISTORY}", **clock(1))
     if is_upgraded:

@@ -38,7 +38,7 @@ pub fn without_version(name: &str) -> &str {
 }
 
 impl Moment {
-    fn follows(self, event: &Event) -> bool {
+    pub(super) fn follows(self, event: &Event) -> bool {
         match self {
             Self::Version(version) => event.version <= version,
             Self::Time(time) => event.stamp.time <= time,

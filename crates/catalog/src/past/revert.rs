@@ -10,7 +10,7 @@ use ballpark_error::{Code, Error, Result};
 use ballpark_storage::SegmentId;
 use serde::{Deserialize, Serialize};
 
-use super::{Belongings, TableVersion, Timeline};
+use super::{Belongings, Moment, TableVersion, Timeline};
 use crate::rules::{count_hosts, not_swept};
 use crate::{History, Holder, Receipt, SchemaChange, Snapshot, Stored, Table, tombstones_name};
 
@@ -47,13 +47,24 @@ impl Revert {
             name: name.into(),
             to,
             replaces: now.tables.get(name).map(|table| table.id),
-            tombstones: now.tombstones_of(to, now.tables.get(name).is_none()).map(|it| (it, 0)),
+            tombstones: now.tombstones_of(to, to.version, now.tables.get(name).is_none()).map(|it| (it, 0)),
             begun: now.version,
             id: None,
             copies: Vec::new(),
             mark: rand::random(),
             is_of_format_18: false,
         }
+    }
+
+    /// With the deleted keys of that moment. Up to format 18 they could change while the table's version stayed.
+    pub fn as_of(name: &str, moment: Moment, now: &Snapshot) -> Result<Self> {
+        let to = now.version_at(name, moment)?;
+        let events = now.past.timelines().flat_map(Timeline::events);
+        let ended = Self::new(name, to, now).back_to(now);
+        let reached = events.filter(|it| it.version <= ended && moment.follows(it)).map(|it| it.version);
+        let tombstones =
+            now.tombstones_of(to, reached.fold(to.version, u64::max), now.tables.get(name).is_none());
+        Ok(Self { tombstones: tombstones.map(|it| (it, 0)), ..Self::new(name, to, now) })
     }
 
     /// The table, and then any tombstones. `id` is the table's. Their files have the holders that they were last known to have.
@@ -115,12 +126,11 @@ impl Revert {
 }
 
 impl Snapshot {
-    /// A version has the deleted keys that there were when it was made, and a table that is undropped has its last ones. If
+    /// A version has the deleted keys that there were `then`, and a table that is undropped has its last ones. If
     /// those have been forgotten, the next that are kept stand in.
-    fn tombstones_of(&self, of: TableVersion, is_undropped: bool) -> Option<TableVersion> {
+    fn tombstones_of(&self, of: TableVersion, then: u64, is_undropped: bool) -> Option<TableVersion> {
         let owner = self.past.of(of.table_id)?;
-        let then =
-            if is_undropped && owner.is_last(of.version) { owner.last.version - 1 } else { of.version };
+        let then = if is_undropped && owner.is_last(of.version) { owner.last.version - 1 } else { then };
         let name = tombstones_name(owner.name_at(then));
         let of_then = |(&table_id, timeline): (&u64, &Timeline)| {
             let kept = timeline.earlier.iter().find(|it| it.ended.version > then).map(|it| &it.made);

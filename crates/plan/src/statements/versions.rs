@@ -110,8 +110,7 @@ fn restore(name: &ObjectName, (is_time, value): (bool, &[Token]), snapshot: &Sna
         [SelectItem::UnnamedExpr(value)] if select.to_string() == format!("SELECT {value}") => value,
         _ => return Err(misspelt()),
     };
-    let to = snapshot.version_at(&name, moment(is_time, value, snapshot)?)?;
-    reverting(Revert::new(&name, to, snapshot), "restored", snapshot)
+    reverting(Revert::as_of(&name, moment(is_time, value, snapshot)?, snapshot)?, "restored", snapshot)
 }
 
 fn reverting(revert: Revert, verb: &str, snapshot: &Snapshot) -> Result<Statement> {

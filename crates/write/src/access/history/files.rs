@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use ballpark_error::{Code, Error, Result};
+use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -22,7 +23,7 @@ use super::copies::Copies;
 use super::entry::{HistoryEntry, entries};
 use super::recovery::Recovery;
 
-/// Beyond this many that a full disk has not taken, the log has to do.
+/// Beyond this many that neither a full disk nor the table has taken, the log has to do.
 const MOST_UNWRITTEN: usize = 20_000;
 const OPEN_FILE: &str = "open";
 /// These two lie beside the folder, since all that is in there gets loaded. A file that is handed over is a draft at first.
@@ -50,6 +51,8 @@ struct Unwritten {
     under_way: HashMap<u64, HistoryEntry>,
     /// The marks of those whose beginning is yet to be written.
     begun: HashSet<u64>,
+    /// Ends that the disk has refused, as the name and the lines of a file, until they are kept elsewhere.
+    refused: Option<(Uuid, Bytes)>,
 }
 
 #[derive(Default)]
@@ -91,13 +94,34 @@ impl History {
         self.write_to(&mut self.files.lock())
     }
 
+    /// Blocks. What the disk does not take, as a file in memory. It stays the same until [`Self::forget_refused`].
+    pub(super) fn refused(&self) -> io::Result<Option<(Uuid, Bytes)>> {
+        let is_refused = self.write().is_err();
+        let Unwritten { ended, refused, .. } = &mut *self.unwritten.lock();
+        if is_refused && refused.is_none() && !ended.is_empty() {
+            let lines: String = ended.iter().map(HistoryEntry::line).try_collect()?;
+            *refused = Some((Uuid::from_u128(rand::random()), lines.into()));
+            ended.clear();
+        }
+        Ok(refused.clone())
+    }
+
+    /// Blocks. Its actions must not be taken for interrupted, though their ends are in no file here.
+    pub(super) fn forget_refused(&self) {
+        self.unwritten.lock().refused = None;
+        let files = self.files.lock();
+        if files.are_recovered {
+            _ = self.forget_beginnings();
+        }
+    }
+
     fn write_to(&self, files: &mut Files) -> io::Result<()> {
         if !files.are_recovered {
             self.recover(files)?;
             files.are_recovered = true;
         }
         let (ended, begun) = {
-            let Unwritten { ended, under_way, begun } = &mut *self.unwritten.lock();
+            let Unwritten { ended, under_way, begun, .. } = &mut *self.unwritten.lock();
             (std::mem::take(ended), begun.drain().map(|mark| under_way[&mark].clone()).collect_vec())
         };
         if let Err(error) = self.append(&self.dir.join(OPEN_FILE), &ended) {

@@ -5,6 +5,7 @@
 //! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
 //! A coordinator that is stopped may never be back, so it hands its files to another, or else loads them. If it can do
 //! neither, it stashes them in the catalog, from where any coordinator loads them. Workers keep `copies` meanwhile.
+//! What a full disk refuses is loaded straight from memory.
 
 mod copies;
 mod entry;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +44,8 @@ use crate::load::{LoadRequest, Rows};
 const WRITE_EVERY: Duration = Duration::from_millis(5);
 /// A loss of power, no more than this.
 const SYNC_EVERY: Duration = Duration::from_millis(250);
+/// A crash on a full disk, no more than this and the time of a load.
+const LOAD_REFUSED_EVERY: Duration = Duration::from_secs(1);
 const LOAD_EVERY: Duration = Duration::from_secs(600);
 /// A query's first line is due at once, so a reader does not wait long for the latest entries.
 const READER_WAITS: Duration = Duration::from_secs(1);
@@ -104,6 +108,7 @@ impl Writes {
         let _loading = self.history_log.loading.lock().await;
         // A stop must not make the table: a new cluster that is then restored into would keep it in place of the backup's.
         let has_table = self.catalog.known().tables.contains_key(QUERY_HISTORY);
+        self.load_refused().await?;
         for path in self.sealed_history().await? {
             let is_small = fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
             let is_taken = match id_of(&path).filter(|_| is_small) {
@@ -140,6 +145,20 @@ impl Writes {
             }
         }
         Ok(())
+    }
+
+    /// The caller holds `loading`.
+    async fn load_refused(&self) -> Result<()> {
+        loop {
+            let history = self.history_log.clone();
+            let Some((id, lines)) = blocking(move || Ok(history.refused()?)).await? else { return Ok(()) };
+            self.load_history_lines(&id.to_string(), io::Cursor::new(lines)).await?;
+            let history = self.history_log.clone();
+            spawn_blocking(move || history.forget_refused()).await.map_err(Error::bug)?;
+            if !self.history_log.is_stopping.load(SeqCst) {
+                return Ok(());
+            }
+        }
     }
 
     async fn sealed_history(&self) -> Result<Vec<PathBuf>> {
@@ -181,12 +200,26 @@ impl Writes {
 
     /// Runs for as long as the coordinator does.
     pub async fn keep_history(&self) {
+        let refusals = Notify::new();
+        let bypassing = async {
+            loop {
+                refusals.notified().await;
+                let loading = self.history_log.loading.lock().await;
+                if let Err(error) = self.load_refused().await {
+                    tracing::warn!(%error, "cannot load the history of queries that the disk has refused");
+                    refusals.notify_one();
+                }
+                drop(loading);
+                sleep(LOAD_REFUSED_EVERY).await;
+            }
+        };
         let writing = async {
             loop {
                 self.history_log.news.notified().await;
                 let history = self.history_log.clone();
                 if let Ok(Err(error)) = spawn_blocking(move || history.write()).await {
                     tracing::warn!(%error, "cannot write the history of queries");
+                    refusals.notify_one();
                     sleep(SYNC_EVERY).await;
                 }
                 self.history_log.written.send_replace(());
@@ -207,7 +240,14 @@ impl Writes {
                 let _ = self.load_history().await;
             }
         };
-        tokio::join!(self.copy_history(), self.keep_recovering_history(), syncing, writing, loading);
+        tokio::join!(
+            self.copy_history(),
+            self.keep_recovering_history(),
+            syncing,
+            writing,
+            bypassing,
+            loading
+        );
     }
 
     /// The load goes on if its caller stops waiting.
@@ -232,6 +272,7 @@ impl Writes {
 
     /// Those in the catalog and this coordinator's own.
     async fn load_history_files(&self, latest: &Snapshot) -> Result<()> {
+        self.load_refused().await?;
         for (id, lines) in latest.stashed_history.clone() {
             self.load_history_lines(&uuid::Uuid::from_u128(id).to_string(), io::Cursor::new(lines)).await?;
             self.catalog.commit(Change::DropStashedHistory { id }).await?;
