@@ -21,7 +21,6 @@ from test_replaced_coordinator import replacement
 from test_sick_disks import disk_faults, faulty  # noqa: F401
 from test_upgrade import FLAGS, FOLDERS, upgrade
 from test_upkeep_and_restores import (
-    SHORT_HISTORY,
     comes_about,
     count,
     load_days,
@@ -181,8 +180,9 @@ def test_KI07_sync_does_not_double_a_copy_when_a_column_arrives(up, tmp_path, ha
 
 
 def expire_on_full_disks(folder, undated=0):
+    """The history is the default, since a checkpoint would free a few pages of the mirrors, and so make room for a mask."""
     disks = [small_disk(Path(folder) / f"cluster/data/worker-{number}", "60m") for number in (0, 1)]
-    cluster = Cluster(folder, f"--workers 2 --partitions 1 --layout fixed {SHORT_HISTORY}")
+    cluster = Cluster(folder, "--workers 2 --partitions 1 --layout fixed")
     for first in (0, 10, 20):
         day = (
             f"CASE WHEN range + {first} >= {undated} THEN DATE '2020-01-01' + CAST({first} + range % 10 AS INTEGER) END"
@@ -341,6 +341,28 @@ def test_KI14_a_restore_after_an_upgrade_brings_back_deleted_keys_and_load_ids(u
     else:
         load_once(cluster)
     assert cluster.sql(f"SELECT id FROM {table} ORDER BY id") == {"keyed": [[1]], "plain": [[1], [2]]}[table]
+
+
+@pytest.mark.parametrize("has_failed", fails("KI15: the deleted keys of a restore that failed stay staged"))
+def test_KI15_a_restore_has_the_deleted_keys_of_its_own_version(up, tmp_path, has_failed):
+    cluster, place = up(FLAGS), tmp_path / "backup"
+    feed(cluster, "1,1,u")
+    feed(cluster, "2,5,d")
+    cluster.run("backup", place)
+    first = json.loads((place / "backup.json").read_text())
+    cluster.sql('DELETE FROM "keyed (deleted keys)"')
+    cluster.run("backup", place)
+    cluster.sql("DROP TABLE keyed")
+    if has_failed:
+        [segment] = next(table["segments"] for table in first["tables"] if table["name"] == "keyed")
+        file = place / f"segments/{segment}.segment"
+        aside = file.rename(tmp_path / "aside")
+        assert cluster.run("restore", place, "keyed", "--version", first["snapshot"], check=False).returncode
+        aside.rename(file)
+
+    cluster.run("restore", place, "keyed")
+    feed(cluster, "2,1,u")
+    assert cluster.sql("SELECT id FROM keyed ORDER BY id") == [[1], [2]]
 
 
 def write_fixture(scratch):
