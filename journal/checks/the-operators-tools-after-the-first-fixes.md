@@ -35,11 +35,12 @@ It upgraded from the release `9b80bfc7`. The tests are in tests/defects/test_ope
 | 135 more against twins that a `RESTORE` took back, a third across the upgrade | One differed: see the first lead. |
 | Retiring both holders under a query that is older than the history | They stayed while it needed files that only they had. |
 | `cluster restart` with the new release on a running cluster of the old | It stopped at the mismatch, and the cluster went on serving. |
+| New credentials, and then the loss of either kind of catalog | It caught up, with every row. |
 | `lost give-up`, the holders' return, and a `RESTORE`; `verify` with the wrong number of events | The rows came back; it failed. |
 
 ## Leads
 
-The first six were seen, and the rest only read.
+The first six were seen, and the seventh only read.
 
 - A `RESTORE` forgets a later `newest_day` that set the count back, and the retention then deletes rows that a twin keeps.
 - `sync --upsert` into a copy applies every old file again, which undoes later corrections and deletions.
@@ -48,5 +49,4 @@ The first six were seen, and the rest only read.
 - A restored table can be held at a gap that it does not have, if its count was young and its oldest rows had gone.
 - `verify --since` a date beyond the data succeeds on no rows.
 - If thinning forgets a version of the deleted keys and keeps their table's, a `RESTORE` takes later ones.
-- Soon after new credentials, a large mirror's checkpoint has the new signature and its entries the old, which may be taken for a forgery.
 - Not tried: power cuts, buckets, renewing a certificate, and the steps for lost members of etcd.
