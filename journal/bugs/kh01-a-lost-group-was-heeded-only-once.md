@@ -2,7 +2,7 @@
 
 **Found by.** A model tester of the clients and connectors.
 
-**How it showed.** The provider took a user out of `hr` while two of etcd's three members were down. After they were back, the session went on reading a table of `hr`, through every later renewal. With an embedded catalog and its workers paused, the session ended, but the user's view of that table went on sharing it.
+**How it showed.** The provider took a user out of `hr` while two of etcd's three members were down. After they were back, the session went on reading a table of `hr`, through the renewals that followed. With an embedded catalog and its workers paused, the session ended, but the user's view of that table went on sharing it.
 
 **Promise.** A session lasts until the provider takes away a group, and a loader's view shares only while its author may read its tables (docs/sharing.md).
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `DELETE FROM orders WHERE staging.orders.id = 1` deleted from `public.orders`. With the schemas exchanged it is refused. `SELECT public.o.id FROM r o` is answered too.
 
-**Promise.** A name with its schema means that table (docs/schemas.md). The fixes of KB17 and KF08 refuse a column that would go to a namesake.
+**Promise.** A column with its schema is of that stored table, or is refused, as the fixes of KB17 and KF08 have it.
 
 **Cause.** crates/sql/src/shadowed.rs refuses a column only at the second item of its table's name. One that passes a single namesake, and never finds its own table, goes to that namesake.
 

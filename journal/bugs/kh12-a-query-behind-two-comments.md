@@ -6,7 +6,7 @@
 
 **Promise.** A query runs each time that it is asked for an answer (python/README.md).
 
-**Cause.** `_past_comments` in python/ballpark/_client.py, the fix of KF04, passes only block comments that come first. So the query is taken for a change. A first line with columns that are no change's would tell without any parsing.
+**Cause.** `_past_comments` in python/ballpark/_client.py, the fix of KF04, passes only block comments that come first. So the query is taken for a change.
 
 **Fix.** Open.
 
