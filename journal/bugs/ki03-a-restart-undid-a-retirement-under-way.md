@@ -8,6 +8,6 @@
 
 **Cause.** `restart` in crates/ballpark/src/local/mod.rs asks once who has retired, before the first node. It starts the others without `--unless-retired`.
 
-**Fix.** Open.
+**Fix.** A restart starts each worker only unless it has retired, as `cluster up` does.
 
 **Test.** `KI03` in tests/defects/test_operators_again.py. It races. Its control waits until the worker has left.

@@ -8,6 +8,6 @@
 
 **Cause.** `edge_before` in crates/write/src/correct/retention.rs goes by the range of each segment's dates. One that also has a NULL still needs a new file, so the second deletion fails as the first did.
 
-**Fix.** Open.
+**Fix.** The second deletion takes the first run of days that only whole files lie in, wherever that is before the limit. The next pass goes on from there.
 
 **Test.** `KI08` in tests/defects/test_operators_again.py. Its control has no undated row.

@@ -94,7 +94,7 @@ def test_KI02_so_do_rows_that_a_retention_keeps(up, in_the_outage):
     assert lost_rows(cluster) == 0
 
 
-@pytest.mark.parametrize("at_once", fails("KI03: one that leaves meanwhile is started again; it races", strict=False))
+@pytest.mark.parametrize("at_once", [False, True])
 def test_KI03_a_restart_does_not_undo_a_retirement_that_is_under_way(up, at_once):
     cluster = up("--workers 5 --copies 2 --partitions 1")
 
@@ -200,7 +200,7 @@ def expire_beside_an_undated_row(folder):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_a_null", fails("KI08: a segment with an undated row needs a mask"))
+@pytest.mark.parametrize("has_a_null", [False, True])
 def test_KI08_a_retention_frees_a_full_disk_though_a_row_has_no_date(tmp_path, has_a_null):
     alone(expire_beside_an_undated_row if has_a_null else expire_on_full_disks, tmp_path)
 

@@ -149,12 +149,12 @@ impl ClusterCommand {
                 let cluster = Manifest::read(&folder.dir)?;
                 let within =
                     if lacks_others(&cluster, cluster.find(&name)?) { FAIL_WITHIN } else { START_WITHIN };
-                match start(&folder.dir, &name, within).await {
+                match start(&folder.dir, &name, within, false).await {
                     Err(error) if error.code == Code::NotReady => {
                         eprintln!("{error}");
                         Ok(())
                     }
-                    started => started,
+                    started => started.map(drop),
                 }
             }
             Self::Stop(OneNode { folder, name }) => {
@@ -309,13 +309,15 @@ fn serves(coordinator: &Node) -> bool {
     asked.is_err() || !status.ends_with(b"503")
 }
 
-async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
+/// Returns whether it serves, as it does unless it has retired.
+async fn start(dir: &Path, name: &str, within: Duration, unless_retired: bool) -> Result<bool> {
     let (lock, mut cluster) = (manifest::lock(dir)?, Manifest::read(dir)?);
     let node = cluster.find(name)?;
     if !process::ended(&cluster, &[&cluster.nodes[node]], DEATH_TAKES).await {
         return Err(Error::user(Code::NodeRunning, format!("{name} is running already")));
     }
-    launch(lock, &mut cluster, &[node], within, false).await
+    launch(lock, &mut cluster, &[node], within, unless_retired).await?;
+    Ok(!cluster.nodes[node].retired)
 }
 
 /// Starts the nodes, records their processes, and waits until they serve. With `unless_retired`, a worker may turn out
@@ -466,8 +468,11 @@ async fn restart(dir: &Path) -> Result<()> {
     for at in (0..cluster.nodes.len()).filter(|&at| process::is_running(&cluster, &cluster.nodes[at])) {
         require_others(&cluster, at)?;
     }
-    for (at, node) in cluster.nodes.iter().enumerate().filter(|(_, node)| process::is_running(&cluster, node))
-    {
+    for node in &cluster.nodes.clone() {
+        let at = cluster.find(&node.name)?;
+        if !process::is_running(&cluster, node) {
+            continue;
+        }
         // Another may have died since.
         require_others(&cluster, at)?;
         match node.role {
@@ -476,7 +481,11 @@ async fn restart(dir: &Path) -> Result<()> {
             Role::Worker => {}
         }
         process::drain(&cluster, node).await?;
-        start(dir, &node.name, UP_WITHIN).await?;
+        if !start(dir, &node.name, UP_WITHIN, true).await? {
+            eprintln!("{} has retired.", node.name);
+            cluster.nodes.remove(at);
+            continue;
+        }
         eprintln!("{} is back.", node.name);
         if node.role == Role::Coordinator {
             tokio::time::sleep(CLIENTS_MOVE_WITHIN).await;

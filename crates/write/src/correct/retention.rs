@@ -8,13 +8,14 @@
 //! an admin confirms the new one.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, date32_to_datetime};
-use ballpark_catalog::{Change, History, Reckoning, Revision, Snapshot, Table};
+use ballpark_catalog::{Change, History, Reckoning, Revision, Snapshot, Stored, Table};
 use ballpark_error::{Code, Error, Result};
 use ballpark_sql::quoted;
 use ballpark_storage::SegmentVersion;
@@ -98,12 +99,19 @@ impl Expiry {
     }
 }
 
-/// The last day before the `limit` at which no segment would be cut, if any lies wholly before it.
-fn edge_before(limit: i64, table: &Table) -> Option<i64> {
-    let spans = table.segments.iter().filter_map(|stored| table.days_of(stored)).sorted().collect_vec();
-    let edge =
-        spans.iter().rfold(limit, |edge, &(first, last)| if last < edge { edge } else { edge.min(first) });
-    (spans.first()?.0 < edge && edge < limit).then_some(edge)
+/// The first run of days before the `limit` that some segments lie wholly within, and no other reaches into.
+fn run_of_whole_files(limit: i64, table: &Table) -> Option<Range<i64>> {
+    let has_undated =
+        |stored: &Stored| table.time_column.is_some_and(|at| stored.info.columns.of(at).nulls > 0);
+    let spans =
+        table.segments.iter().filter_map(|stored| Some((table.days_of(stored)?, has_undated(stored))));
+    let runs = spans.sorted().map(|((first, last), is_cut)| (first..last + 1, is_cut || last >= limit));
+    let mut runs = runs.coalesce(|a, b| match b.0.start < a.0.end {
+        true => Ok((a.0.start..a.0.end.max(b.0.end), a.1 || b.1)),
+        false => Err((a, b)),
+    });
+    let whole = runs.by_ref().skip_while(|(_, is_cut)| *is_cut).take_while(|(_, is_cut)| !is_cut);
+    whole.map(|(days, _)| days).reduce(|first, last| first.start..last.end)
 }
 
 /// What must still be true when expired rows are deleted: the table has the same retention, which may still count from the same
@@ -138,7 +146,11 @@ impl Grounds {
 
 /// The condition of the rows of one day.
 pub(super) fn on_day(column: &str, day: i64) -> Option<String> {
-    Some(format!("{column} >= {} AND {column} < {}", date_literal(day)?, date_literal(day + 1)?))
+    on_days(column, day..day + 1)
+}
+
+fn on_days(column: &str, days: Range<i64>) -> Option<String> {
+    Some(format!("{column} >= {} AND {column} < {}", date_literal(days.start)?, date_literal(days.end)?))
 }
 
 pub(super) fn day_of(since_1970: Duration) -> i64 {
@@ -169,13 +181,13 @@ impl Writes {
                 found.0.lock().insert(table.id, its);
                 let Some(day) = day? else { return Ok(0) };
                 let Some(limit) = expiry.rule.limit(day) else { return Ok(0) };
-                match self.expire_before(limit, table, &expiry, day).await {
+                match self.expire_where(expiry.before(limit), table, &expiry, day).await {
                     // Whole files go without a mask, which makes room for one.
                     Err(error)
                         if error.code == Code::DiskFull
-                            && let Some(edge) = edge_before(limit, table) =>
+                            && let Some(days) = run_of_whole_files(limit, table) =>
                     {
-                        self.expire_before(edge, table, &expiry, day).await
+                        self.expire_where(on_days(&expiry.column, days), table, &expiry, day).await
                     }
                     outcome => outcome,
                 }
@@ -189,9 +201,15 @@ impl Writes {
         outcome
     }
 
-    /// Deletes the rows before the day `limit`, which are due when counting from `day`.
-    async fn expire_before(&self, limit: i64, table: &Table, expiry: &Expiry, day: i64) -> Result<u64> {
-        let Some((due, on_day)) = expiry.before(limit).zip(on_day(&expiry.column, day)) else { return Ok(0) };
+    /// Deletes the rows of a condition, which are due when counting from `day`.
+    async fn expire_where(
+        &self,
+        due: Option<String>,
+        table: &Table,
+        expiry: &Expiry,
+        day: i64,
+    ) -> Result<u64> {
+        let Some((due, on_day)) = due.zip(on_day(&expiry.column, day)) else { return Ok(0) };
         let plan = self.plan_deletion(&table.name, Some(&due)).await?;
         let on_day = self.plan_deletion(&table.name, Some(&on_day)).await?;
         if on_day.table.id != table.id {
