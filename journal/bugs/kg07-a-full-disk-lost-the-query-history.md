@@ -8,8 +8,8 @@
 
 **Cause.** `History` in crates/write/src/access/history/files.rs keeps in memory what the disk refuses. The workers' copies, the hand-over and the stash all read the files, and `seal` fails first. Nothing records the gap. By the code, rows beyond 20,000 are left out with no stop, and go only to the log.
 
-**Fix.** What the disk refuses becomes a file in memory, which is loaded under an id of its own: each second, before a reader, and at a stop.
+**Fix.** What the disk refuses becomes a file in memory, which is handed to another coordinator or else stashed in the catalog: each second, before a reader, and at a stop. Loading it from memory failed, since a load is spooled on that disk.
 
-**Cost.** A small load each second while the disk is full. A kill loses that second.
+**Cost.** A small file each second while the disk is full. A kill loses that second.
 
 **Test.** `KG07` in tests/defects/test_core_under_strain.py.

@@ -23,7 +23,7 @@ use super::copies::Copies;
 use super::entry::{HistoryEntry, entries};
 use super::recovery::Recovery;
 
-/// Beyond this many that neither a full disk nor the table has taken, the log has to do.
+/// Beyond this many that neither a full disk nor anybody else has taken, the log has to do.
 const MOST_UNWRITTEN: usize = 20_000;
 const OPEN_FILE: &str = "open";
 /// These two lie beside the folder, since all that is in there gets loaded. A file that is handed over is a draft at first.

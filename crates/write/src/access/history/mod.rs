@@ -5,7 +5,7 @@
 //! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
 //! A coordinator that is stopped may never be back, so it hands its files to another, or else loads them. If it can do
 //! neither, it stashes them in the catalog, from where any coordinator loads them. Workers keep `copies` meanwhile.
-//! What a full disk refuses is loaded straight from memory.
+//! What a full disk refuses is handed over or stashed at once.
 
 mod copies;
 mod entry;
@@ -44,8 +44,8 @@ use crate::load::{LoadRequest, Rows};
 const WRITE_EVERY: Duration = Duration::from_millis(5);
 /// A loss of power, no more than this.
 const SYNC_EVERY: Duration = Duration::from_millis(250);
-/// A crash on a full disk, no more than this and the time of a load.
-const LOAD_REFUSED_EVERY: Duration = Duration::from_secs(1);
+/// A crash on a full disk, no more than this.
+const PASS_ON_EVERY: Duration = Duration::from_secs(1);
 const LOAD_EVERY: Duration = Duration::from_secs(600);
 /// A query's first line is due at once, so a reader does not wait long for the latest entries.
 const READER_WAITS: Duration = Duration::from_secs(1);
@@ -82,6 +82,10 @@ impl Request for HandOver {
     type Reply = ();
 }
 
+fn no_room_to_stash() -> Error {
+    Error::transient(Code::CatalogUnavailable, "the catalog cannot take the file")
+}
+
 pub fn routes(router: Router, writes: &Arc<Writes>) -> Router {
     router
         .call(with(writes, |writes, LoadHistory| writes.load_history_aside()))
@@ -108,7 +112,7 @@ impl Writes {
         let _loading = self.history_log.loading.lock().await;
         // A stop must not make the table: a new cluster that is then restored into would keep it in place of the backup's.
         let has_table = self.catalog.known().tables.contains_key(QUERY_HISTORY);
-        self.load_refused().await?;
+        while self.pass_on_refused().await? {}
         for path in self.sealed_history().await? {
             let is_small = fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
             let is_taken = match id_of(&path).filter(|_| is_small) {
@@ -128,17 +132,9 @@ impl Writes {
 
     async fn stash_history(&self) -> Result<()> {
         for path in self.sealed_history().await? {
-            let stashed: usize = self.catalog.known().stashed_history.values().map(|lines| lines.len()).sum();
-            let has_room = stashed as u64 + fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
-            let Some(id) = id_of(&path).filter(|_| has_room && self.has_caught_up()) else {
-                return Err(Error::transient(Code::CatalogUnavailable, "the catalog cannot take the file"));
-            };
-            let (id, lines, known) = (id.as_u128(), fs::read(&path)?, self.catalog.known());
-            // This may be a copy of a file that is there already.
-            let version = match known.stashed_history.get(&id) {
-                Some(stashed) if stashed.len() >= lines.len() => known.version,
-                _ => self.catalog.commit(Change::StashHistory { id, lines }).await?.version,
-            };
+            self.require_room_to_stash(fs::metadata(&path)?.len())?;
+            let id = id_of(&path).ok_or_else(no_room_to_stash)?;
+            let version = self.stash(id, fs::read(&path)?).await?;
             // Until the entry is witnessed, a rollback of the catalog could lose it. Both copies load under one id.
             if self.witness(version).await.is_ok() {
                 fs::remove_file(path)?;
@@ -147,18 +143,34 @@ impl Writes {
         Ok(())
     }
 
+    fn require_room_to_stash(&self, bytes: u64) -> Result<()> {
+        let stashed: usize = self.catalog.known().stashed_history.values().map(|lines| lines.len()).sum();
+        let has_room = stashed as u64 + bytes <= MOST_HANDED_BYTES;
+        (has_room && self.has_caught_up()).then_some(()).ok_or_else(no_room_to_stash)
+    }
+
+    /// Returns a version of the catalog that has it.
+    async fn stash(&self, id: uuid::Uuid, lines: Vec<u8>) -> Result<u64> {
+        let (id, known) = (id.as_u128(), self.catalog.known());
+        // This may be a copy of a file that is there already.
+        Ok(match known.stashed_history.get(&id) {
+            Some(stashed) if stashed.len() >= lines.len() => known.version,
+            _ => self.catalog.commit(Change::StashHistory { id, lines }).await?.version,
+        })
+    }
+
+    /// Gives what the disk has refused to another coordinator, or else to the catalog. Says whether there was any.
     /// The caller holds `loading`.
-    async fn load_refused(&self) -> Result<()> {
-        loop {
-            let history = self.history_log.clone();
-            let Some((id, lines)) = blocking(move || Ok(history.refused()?)).await? else { return Ok(()) };
-            self.load_history_lines(&id.to_string(), io::Cursor::new(lines)).await?;
-            let history = self.history_log.clone();
-            spawn_blocking(move || history.forget_refused()).await.map_err(Error::bug)?;
-            if !self.history_log.is_stopping.load(SeqCst) {
-                return Ok(());
-            }
+    async fn pass_on_refused(&self) -> Result<bool> {
+        let history = self.history_log.clone();
+        let Some((id, lines)) = blocking(move || Ok(history.refused()?)).await? else { return Ok(false) };
+        if !self.hand_to_any(HandOver { id, lines: lines.clone() }).await {
+            self.require_room_to_stash(lines.len() as u64)?;
+            self.witness(self.stash(id, lines.into()).await?).await?;
         }
+        let history = self.history_log.clone();
+        spawn_blocking(move || history.forget_refused()).await.map_err(Error::bug)?;
+        Ok(true)
     }
 
     async fn sealed_history(&self) -> Result<Vec<PathBuf>> {
@@ -205,12 +217,12 @@ impl Writes {
             loop {
                 refusals.notified().await;
                 let loading = self.history_log.loading.lock().await;
-                if let Err(error) = self.load_refused().await {
-                    tracing::warn!(%error, "cannot load the history of queries that the disk has refused");
+                if let Err(error) = self.pass_on_refused().await {
+                    tracing::warn!(%error, "cannot pass on the history of queries that the disk has refused");
                     refusals.notify_one();
                 }
                 drop(loading);
-                sleep(LOAD_REFUSED_EVERY).await;
+                sleep(PASS_ON_EVERY).await;
             }
         };
         let writing = async {
@@ -272,7 +284,13 @@ impl Writes {
 
     /// Those in the catalog and this coordinator's own.
     async fn load_history_files(&self, latest: &Snapshot) -> Result<()> {
-        self.load_refused().await?;
+        // Whoever takes them may have loaded its own already.
+        if self.pass_on_refused().await? {
+            return Err(Error::transient(
+                Code::DiskFull,
+                "its disk is full, so its latest rows are elsewhere",
+            ));
+        }
         for (id, lines) in latest.stashed_history.clone() {
             self.load_history_lines(&uuid::Uuid::from_u128(id).to_string(), io::Cursor::new(lines)).await?;
             self.catalog.commit(Change::DropStashedHistory { id }).await?;
