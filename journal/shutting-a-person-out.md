@@ -6,12 +6,12 @@ dropping each view, and the second could not be undone.
 ## A refused refresh
 
 A provider answers `invalid_grant` alike for a user who is disabled and for one who has logged out, so [it had been ignored](bugs/rights-that-were-judged-too-early.md).
-But the two can be told apart by asking them to sign in again, which only the second can do. These were weighed, and only the last was built:
+But the two can be told apart by asking them to sign in again, which only the second can do. These were weighed, and the last two were built:
 
 | What a refusal ends | |
 |---|---|
 | All the user's sessions, by a numbered loss as for groups | Some providers void the last refresh token at each sign-in. With two coordinators, each new sign-in would be ended by the other's refusal. And a provider that expires its tokens nightly would add a mark a day for good, each of which every request hashes. |
-| Their sessions and their views' groups | Every view that lends by a group would stop each night, until its author came to work. |
+| Their sessions and their views' groups | At first rejected: where a provider expires its tokens nightly, a view that lends by a group stops until its author comes to work. But otherwise a disabled loader's views lend for 30 days, so that price is now paid. A grant to the author's name, or an admin's view, does not stop. A later sign-in at another coordinator may have caused the refusal, so each renewal that succeeds gives the groups back. |
 | The sessions of that sign-in and of earlier ones at that coordinator | Chosen. A session has a random id, which the coordinator puts among the revoked tokens, and takes out an hour after the session has expired. |
 
 Only a refusal by the token endpoint counts. Any other failure, such as a reply with no ID token, used to end the asking, and so would have hidden a later refusal. The asking now goes on.
@@ -35,4 +35,5 @@ A view asks whether its author is out each time that it lends. One caller must n
 Otherwise they could widen the view while its author is out, and read the rows once the author is back. An admin's view has no recorded author, and is left alone.
 
 **Tests.** tests/defects/test_shutting_out.py, the `nologin` cases of test_large_answers_and_rights.py and test_shared_revocations.py, and tests/clients/test_strict_provider.py.
-The `view` case of `test_W31_W33` there was expected to fail, and asked that a refusal alone stop the view. That is the second option above. It now asks that the view stop at the very next statement after `NOLOGIN`.
+The `view` case of `test_W31_W33` there asked that the view stop within 20 queries of the refusal, and now waits for that as the `session` case does, and then signs in again.
+The `nologin` case asked that a view go on lending by a group after a refusal, which is the leak. Its author now has a grant by name.

@@ -54,5 +54,17 @@ has three workers ask that one for its folder. So the second does not start whil
 
 **Cost.** No `SHOW` or `DESCRIBE` on an embedded catalog while every worker is down, unless it was started with `--trust-catalog`. The first form of the fix refused that too, which `rollback::a_cold_start_serves_nobody_*` caught. A start takes up to 1.2 s more beside a paused coordinator.
 
-**What is left.** The old one still answers with workers that are cut off with it, since a lease would break the third promise. `pg_catalog` and the console's list ask no worker, since drivers read the first to connect.
-A replacement could instead wait until every worker has been told of it, or is named as lost. That was not built.
+`pg_catalog` and the console's list ask no worker, since drivers read the first to connect.
+
+## FD11: workers that are cut off with it
+
+The old coordinator cannot tell, as is shown above. But the replacement can wait.
+
+**Fix** (`witness/fence`). One that has filled its catalog from the mirrors acknowledges no change while a coordinator of that log is silent, and so is a worker that has not noted the change.
+Its queries go on. The wait ends when those workers answer, refuse connections or are retired, or when the old coordinator's host refuses connections.
+
+**Test.** `test_FD11_a_replacement_acknowledges_nothing_*`.
+
+**Cost.** If a machine with the coordinator and a worker dies, changes through the replacement end with `outcome_unknown` until that worker is retired.
+
+**What is left.** The wait is kept in memory, so a restart of the replacement ends it. A worker that is stopped then, and is started again where it reaches only the old coordinator, still vouches for that.

@@ -8,6 +8,6 @@
 
 **Cause.** `require_unseen_rows` in crates/ballpark/src/client/load/sync.rs compares every column of the files, and takes a search that fails for one that found nothing. It could compare the columns that the table has.
 
-**Fix.** Open.
+**Fix.** With [KH04](kh04-sync-took-a-failed-search-for-no-rows.md).
 
 **Test.** `KG04` in tests/defects/test_core_under_strain.py.

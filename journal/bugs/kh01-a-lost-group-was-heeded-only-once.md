@@ -8,6 +8,6 @@
 
 **Cause.** `renew` in crates/server/src/oidc/renewals.rs keeps the smaller list of groups before `heed_provider` has succeeded, and only logs a failure. At the next renewal `groups == had`, so nothing is recorded. Where `record_sign_in` fails after its commit, `renew_groups` is never reached, and `has_former_groups` would bar a second try.
 
-**Fix.** Open.
+**Fix.** The smaller list is kept only once the catalog has been told, so each later renewal shows the loss again. A view also loses, at each review, the groups that its author's last recorded sign-in lacks.
 
 **Test.** `KH01` in tests/defects/test_cut_clients.py.

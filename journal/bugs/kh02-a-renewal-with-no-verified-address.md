@@ -8,6 +8,6 @@
 
 **Cause.** `ask_again` in crates/server/src/oidc/renewals.rs fails in `identity`, which applies the rules of a sign-in. That is neither a refusal nor an answer. `answered` has been set by then, so the hour of silence never runs out either. By the code, the same holds for an ID token that does not verify, and for a UserInfo that keeps failing.
 
-**Fix.** Open.
+**Fix.** A renewal is of the same subject, and need not repeat the address. One that says that the address is unverified ends the session. One that cannot be used no longer counts as an answer, so an hour of those ends it too.
 
 **Test.** `KH02` in tests/defects/test_cut_clients.py.

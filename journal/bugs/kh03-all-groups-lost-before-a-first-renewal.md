@@ -8,6 +8,8 @@
 
 **Cause.** `has_given_groups` in crates/server/src/oidc/renewals.rs begins false at each sign-in, so such a provider looks like one that gives no groups at renewals. Its renewals for other users would tell the two apart.
 
-**Fix.** Open.
+**Fix.** A sign-in that has groups is renewed once before its session is given out. That shows whether renewals tell the groups. If it fails, they are taken to.
+
+**Cost.** One more request to the provider for each sign-in.
 
 **Test.** `KH03` in tests/defects/test_cut_clients.py.

@@ -8,6 +8,6 @@
 
 **Cause.** The time limit and the retries of `ask_any` in crates/ballpark/src/client/connection.rs cover only the head. `schema`, `stored_name` and `status` then read the body with no limit, and give its failure to `Error::bug`. `lost` and `restore` read theirs in the same way.
 
-**Fix.** Open.
+**Fix.** A short reply is read whole within its attempt, with 10 s of silence at most, and one that breaks off is asked for again (`Reply` in client/connection.rs).
 
 **Test.** `KH05` in tests/defects/test_cut_clients.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `is_last_build` in crates/write/src/access/restored.rs passes over the grants of `STEM__dbt_backup` whenever the backup's name begins with that stem. That is meant for names which dbt has cut, and `is_made_of` in crates/catalog/src/exposure.rs also checks their length.
 
-**Fix.** Open.
+**Fix.** Only the name that dbt makes of the model's own counts as its last build.
 
 **Test.** `KH06` in tests/defects/test_cut_clients.py.

@@ -8,6 +8,7 @@
 
 **Cause.** `while_alive` in crates/ballpark/src/client/upload.rs and `_slow_reply` in python/ballpark/_connection.py ask `/healthz` on another connection, which says nothing of the load's own. Nothing is written on that until the reply, and Python sets neither a time limit nor a keepalive on it.
 
-**Fix.** Open.
+**Fix.** In part. Python's connections have TCP keepalive, so one that a firewall forgets ends after 35 s, and the load is sent again.
+The paused coordinator behind one address is open. Only the load's own connection can show that it lives, and that takes a reply that begins before the load has ended. The load goes on once that coordinator wakes or is killed.
 
 **Test.** `KH07` in tests/defects/test_cut_clients.py.

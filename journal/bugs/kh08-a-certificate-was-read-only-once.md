@@ -8,6 +8,6 @@
 
 **Cause.** `acceptor` in crates/server/src/tls.rs notes the files' versions whether or not it could read them, so an error that passes is taken for a fault of the files.
 
-**Fix.** Open.
+**Fix.** Files that differ from those in use are read at each connection until they can be used. The warning is given once.
 
 **Test.** `KH08` in tests/defects/test_cut_clients.py.

@@ -8,6 +8,6 @@
 
 **Cause.** The fix of KF05, in `_send` of python/ballpark/_client.py, knows only `ConnectionRefusedError` as a failure to connect. By the code, an unknown host and a connection that times out count as sent too.
 
-**Fix.** Open.
+**Fix.** Python connects first, and any failure of that has sent nothing.
 
 **Test.** `KH09` in tests/defects/test_cut_clients.py.

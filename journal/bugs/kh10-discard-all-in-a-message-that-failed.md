@@ -8,6 +8,6 @@
 
 **Cause.** The fix of KB14 refuses `DISCARD ALL` after `BEGIN`, but not among the statements of one message.
 
-**Fix.** Open.
+**Fix.** A connection that has temporary tables is refused `DISCARD ALL` before another statement.
 
 **Test.** `KH10` in tests/defects/test_cut_clients.py.

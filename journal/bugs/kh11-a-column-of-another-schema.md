@@ -8,6 +8,6 @@
 
 **Cause.** crates/sql/src/shadowed.rs refuses a column only at the second item of its table's name. One that passes a single namesake, and never finds its own table, goes to that namesake.
 
-**Fix.** Open.
+**Fix.** A column is refused if the nearest table of its name is of another schema.
 
 **Test.** `KH11` in tests/defects/test_cut_clients.py.

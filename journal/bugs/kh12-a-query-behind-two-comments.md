@@ -8,6 +8,6 @@
 
 **Cause.** `_past_comments` in python/ballpark/_client.py, the fix of KF04, passes only block comments that come first. So the query is taken for a change.
 
-**Fix.** Open.
+**Fix.** Line comments and nested ones are passed over in any order.
 
 **Test.** `KH12` in tests/defects/test_cut_clients.py.

@@ -8,6 +8,6 @@
 
 **Cause.** A view carries which of its author's groups have lapsed, and the backup has that as it was. `renew_groups` in crates/write/src/access/directory.rs runs only at a sign-in or a further loss. The restore does not compare the view with the author's last sign-in, which the catalog has.
 
-**Fix.** Open.
+**Fix.** A view is stored without the groups that its author lacked at their last sign-in to this cluster.
 
 **Test.** `KH13` in tests/defects/test_cut_clients.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `request` in python/ballpark/_connection.py hands each batch of 8 MiB to `sendall`, whose time limit of 30 s is for the whole call.
 
-**Fix.** Open.
+**Fix.** Python sends 64 KiB at a time.
 
 **Test.** `KH15` in tests/defects/test_cut_clients.py.

@@ -8,6 +8,8 @@
 
 **Cause.** `History::repeated` in crates/catalog takes a `Subject::NewTable` as done while any table has that name, and a `Subject::Table` for ever. A restore only adds the backup's ids.
 
-**Fix.** Open.
+**Fix.** A restore first frees the ids of the statements on each table that it is about to make, and then brings back the backup's. That of a `DROP` stays used, since its repeat would take the restored table.
+
+**Cost.** One more entry for a restore.
 
 **Test.** `KI01` in tests/defects/test_operators_again.py. Its control does not run the job before the restore.

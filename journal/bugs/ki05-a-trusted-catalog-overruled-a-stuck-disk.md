@@ -8,6 +8,8 @@
 
 **Cause.** A worker refuses to read its mirror while its disk is stuck. `Trust::awaited` in crates/metastore/src/witness/trust.rs takes any process that accepts a connection, and has not been heard, for a stranger. It is what [the fix of W02](a-trusted-catalog-and-a-stale-mirror.md) left.
 
-**Fix.** Open.
+**Fix.** A process that takes a connection is asked for its marks, which needs no disk. It is given up only if it refuses to be that worker.
+
+**Cost.** A running worker whose disk never recovers must be stopped, or named in `--lost-workers`.
 
 **Test.** `KI05` in tests/defects/test_operators_again.py. Its control has a read-only disk, whose mirror can be read.

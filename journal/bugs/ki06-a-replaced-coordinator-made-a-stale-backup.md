@@ -8,6 +8,8 @@
 
 **Cause.** `Writes::backup` in crates/write/src/backup.rs does not call `require_not_replaced`, as [the listings do](a-replaced-coordinator-woke.md).
 
-**Fix.** Open.
+**Fix.** A backup needs a worker's word, as a listing does.
+
+**Cost.** None is made from an embedded catalog while every worker is down.
 
 **Test.** `KI06` in tests/defects/test_operators_again.py. Its control replaces no coordinator.

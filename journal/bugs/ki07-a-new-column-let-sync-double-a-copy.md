@@ -8,6 +8,6 @@
 
 **Cause.** `require_unseen_rows` in crates/ballpark/src/client/load/sync.rs looks for the old files' rows by the columns of all the files. Since [KD04](kd04-a-first-sync-looked-for-missing-columns.md), a search that names a column which the table lacks finds nothing. It could leave such columns out.
 
-**Fix.** Open.
+**Fix.** With [KH04](kh04-sync-took-a-failed-search-for-no-rows.md).
 
 **Test.** `KI07` in tests/defects/test_operators_again.py. Its control's new file has the old columns.

@@ -8,6 +8,8 @@
 
 **Cause.** `BackedUpTable::of` in crates/write/src/backup.rs saves a count only as a day to confirm. For a young one that is held, it is the day before the count began, on the ground that no row precedes that. Rows that came since the last pass do, and [the check for a stale day](a-restore-confirmed-a-stale-day.md) lets them through. A young one that is not held yet is not saved at all.
 
-**Fix.** Open.
+**Fix.** A count that is not established is saved as `unconfirmed_day`. A restore sets it only if no row precedes it, where it can only hold the count back. Otherwise the count begins anew, as the original's does.
+
+**Cost.** An optional field in `backup.json`.
 
 **Test.** `KI09` in tests/defects/test_operators_again.py. Its controls let a pass of the retention come before the backup.

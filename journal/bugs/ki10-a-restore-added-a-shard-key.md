@@ -8,6 +8,6 @@
 
 **Cause.** `load_of` in crates/ballpark/src/client/backup/restore.rs names no shard key, and a load that creates a keyed table then takes the key's first column.
 
-**Fix.** Open.
+**Fix.** A restore's load takes no shard key that it does not name.
 
 **Test.** `KI10` in tests/defects/test_operators_again.py. Its control has no primary key.

@@ -8,6 +8,6 @@
 
 **Cause.** `subject_of` in crates/query/src/coordinator/repeats.rs gives a `Write::Nothing` no table, and a restore by name brings only the ids of its tables. By the code, it leaves out those of grants too.
 
-**Fix.** Open.
+**Fix.** A restore by name also brings the ids of the statements that found no such table, or found it there already.
 
 **Test.** `KI12` in tests/defects/test_operators_again.py. Its control restores the whole backup.

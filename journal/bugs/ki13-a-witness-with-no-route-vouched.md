@@ -8,6 +8,6 @@
 
 **Cause.** `Contact::note_failure` in crates/metastore/src/witness/contact.rs takes any prompt failure for a refusal by the coordinator's host. It goes by the time, and not by the error. It is what the fix of W09 left.
 
-**Fix.** Open.
+**Fix.** After a prompt failure the worker connects to that address itself. Only a refusal or an answer shows that the host is in reach.
 
 **Test.** `KI13` in tests/defects/test_operators_again.py. The cut is that of sickness.c. Its control pauses the worker instead.

@@ -96,7 +96,6 @@ def source(cluster, folder):
     return folder
 
 
-@still_open("KG04: a search that names a column which the copy lacks is taken to have found nothing")
 def test_KG04_sync_does_not_double_a_copy_that_lacks_a_column(cluster, tmp_path):
     def rows_after(table, columns):
         cluster.run("sync", table, folder := source(cluster, tmp_path / table))
@@ -109,7 +108,6 @@ def test_KG04_sync_does_not_double_a_copy_that_lacks_a_column(cluster, tmp_path)
         raise StillOpen(found)
 
 
-@still_open("KG05: a first sync that upserts makes no search, and applies every old file again")
 def test_KG05_sync_does_not_take_back_the_corrections_of_a_keyed_copy(cluster, tmp_path):
     def rows_after(table, *rebuilding):
         cluster.run("sync", table, folder := source(cluster, tmp_path / table), "--upsert", "--primary-key", "id")

@@ -67,7 +67,6 @@ def leave_hr(claims: dict) -> None:
 
 
 @pytest.mark.slow
-@open_bug("KH01: a lost group that the catalog could not be told of at once is never heeded")
 def test_KH01_a_group_that_is_lost_while_the_catalog_is_away_stays_lost(up: Up, provider: Provider) -> None:  # noqa: F811
     cluster = signing_in(up, provider, "--catalog etcd")
 
@@ -100,7 +99,6 @@ def await_renewals(at: Provider, who: str, count: int) -> None:
 
 
 @pytest.mark.slow
-@open_bug("KH01: a lost group that was recorded while no worker could vouch for it never reaches its user's views")
 def test_KH01_a_view_stops_sharing_by_a_group_that_is_lost_while_the_workers_are_away(
     up: Up,
     provider: Provider,  # noqa: F811
@@ -123,7 +121,6 @@ def test_KH01_a_view_stops_sharing_by_a_group_that_is_lost_while_the_workers_are
     assert not shares_on("bo", ["worker-0", "worker-1"])
 
 
-@open_bug("KH02: a renewal that would not do for a sign-in is passed over, with its groups")
 @pytest.mark.parametrize("address", [{"email_verified": None}, {"email_verified": False}, {"email": None}])
 def test_KH02_a_session_ends_with_its_group_though_the_renewal_has_no_verified_address(
     up: Up,
@@ -140,7 +137,6 @@ def test_KH02_a_session_ends_with_its_group_though_the_renewal_has_no_verified_a
     assert loses_pay(cluster, provider, "bo", leave_hr_unverified)
 
 
-@open_bug("KH03: no groups mean nothing until a renewal has had some")
 def test_KH03_a_session_ends_with_its_last_group_before_its_first_renewal(up: Up, provider: Provider) -> None:  # noqa: F811
     has_left = threading.Event()
 
@@ -173,7 +169,6 @@ def has_doubles(cluster: Cluster, table: str) -> bool:
     return cluster.sql(f"SELECT COUNT(*) - COUNT(DISTINCT id) FROM {table}") != [[0]]
 
 
-@open_bug("KH04: a search for the files' rows that fails is taken to have found none")
 @pytest.mark.parametrize("failure", ["new_column", "timeout"])
 def test_KH04_sync_does_not_double_a_copy_whose_rows_it_could_not_seek(
     cluster: Cluster, tmp_path: Path, failure: str
@@ -248,7 +243,6 @@ def running(cluster: Cluster, url: str, *words: object) -> Iterator[subprocess.P
             process.kill()
 
 
-@open_bug("KH05: the body of a short reply is read with no time limit, and its breaking off is no passing failure")
 @pytest.mark.parametrize("is_cut", [True, pytest.param(False, marks=pytest.mark.slow)], ids=["cut", "stalled"])
 def test_KH05_sync_outlasts_a_reply_that_ends_after_its_head(cluster: Cluster, tmp_path: Path, is_cut: bool) -> None:
     pq.write_table(pa.table({"id": [1]}), tmp_path / "a.parquet")
@@ -274,7 +268,6 @@ def test_KH05_sync_outlasts_a_reply_that_ends_after_its_head(cluster: Cluster, t
     assert goes_on(f"after_head_{is_cut:d}", has_head=True)
 
 
-@open_bug("KH06: the fix of KE08 passes over the grants of a shorter name's last build")
 def test_KH06_a_restore_opens_no_table_that_became_a_closed_dbt_model(cluster: Cluster, tmp_path: Path) -> None:
     def is_opened(table: str, model: str) -> bool:
         cluster.sql(f"CREATE TABLE {table} AS SELECT 42 AS id")
@@ -330,7 +323,6 @@ def is_served(cluster: Cluster, url: str) -> bool:
 
 
 @pytest.mark.slow
-@open_bug("KH07: Python's load has no keepalive, and waits for as long as another connection answers /healthz")
 def test_KH07_a_load_from_python_outlasts_a_connection_that_a_firewall_forgets(nft: Callable, up: Up) -> None:  # noqa: F811
     cluster = up("--workers 1")
     port = urlsplit(cluster.urls[0]).port
@@ -393,7 +385,6 @@ def shown_at(port: int) -> str | None:
     return None
 
 
-@open_bug("KH08: a renewed certificate that could not be opened once is not read again")
 def test_KH08_a_certificate_that_is_renewed_while_files_are_short_is_shown_later(up: Up, tmp_path: Path) -> None:
     cluster, port = under_tls(up, tmp_path)
     pid = cluster.nodes["coordinator-0"]["pid"]
@@ -420,7 +411,6 @@ def test_KH08_a_certificate_that_is_renewed_while_files_are_short_is_shown_later
     assert comes_about(lambda: shown_at(port) == renewed, 8)
 
 
-@open_bug("KH09: Python takes a failed handshake for a change that was sent")
 def test_KH09_a_change_that_met_a_wrong_certificate_can_be_asked_for_again(up: Up, tmp_path: Path) -> None:
     cluster, port = under_tls(up, tmp_path)
 
@@ -442,7 +432,6 @@ def test_KH09_a_change_that_met_a_wrong_certificate_can_be_asked_for_again(up: U
     assert runs_once_trusted("doubted", False)
 
 
-@open_bug("KH10: DISCARD ALL takes effect in a message that fails")
 def test_KH10_a_message_that_fails_leaves_a_temporary_table_over_its_shared_namesake(cluster: Cluster) -> None:
     def shared_rows(table: str, first: str) -> list[int]:
         with connect(cluster) as db:
@@ -456,7 +445,6 @@ def test_KH10_a_message_that_fails_leaves_a_temporary_table_over_its_shared_name
     assert shared_rows("after_a_discard", "DISCARD ALL") == [1]
 
 
-@open_bug("KH11: a column that names another schema is given to the table of `public`")
 def test_KH11_a_column_of_another_schemas_table_is_not_of_its_namesake(cluster: Cluster) -> None:
     cluster.sql("CREATE SCHEMA staging")
     for table in ("public.orders", "staging.orders"):
@@ -466,7 +454,6 @@ def test_KH11_a_column_of_another_schemas_table_is_not_of_its_namesake(cluster: 
     assert ids(cluster, "orders") == [1]
 
 
-@open_bug("KH12: Python takes a query behind a line comment and a nested one for a change")
 @pytest.mark.parametrize(
     "comments", ["-- Daily\n/* was: /* old */ SELECT 1 */", "-- Daily\r"], ids=["nested", "return"]
 )
@@ -483,7 +470,6 @@ def test_KH12_a_query_behind_comments_runs_each_time(cluster: Cluster, comments:
     assert sees_a_new_row(comments)
 
 
-@open_bug("KH13: a restored view shares by the groups that its author had at the backup")
 def test_KH13_a_restore_gives_a_view_no_group_that_its_author_has_lost(
     up: Up,
     provider: Provider,  # noqa: F811
@@ -503,7 +489,6 @@ def test_KH13_a_restore_gives_a_view_no_group_that_its_author_has_lost(
 
 
 @pytest.mark.slow
-@open_bug("KH14: an export writes nothing while its query runs, so only TCP's keepalive shows that its client is gone")
 def test_KH14_the_work_of_an_export_stops_when_its_client_is_cut_off(nft: Callable, up: Up, tmp_path: Path) -> None:  # noqa: F811
     cluster = up("--workers 1")
     cluster.load("big", "SELECT i AS id, i % 1000 AS g FROM range(300000) r(i)")
@@ -534,7 +519,6 @@ def test_KH14_the_work_of_an_export_stops_when_its_client_is_cut_off(nft: Callab
 
 
 @pytest.mark.slow
-@open_bug("KH15: Python's 30 s of silence bound the sending of a whole batch")
 def test_KH15_a_load_from_python_gets_through_a_slow_link(cluster: Cluster, tmp_path: Path) -> None:
     rows = pa.table({"id": range(1_050_000)})
     pq.write_table(rows, file := tmp_path / "rows.parquet")

@@ -43,7 +43,7 @@ def fails(reason, **options):
 @pytest.mark.parametrize(
     "statement", ["CREATE OR REPLACE TABLE t AS SELECT 2 AS id", "ALTER TABLE t ADD COLUMN n BIGINT"]
 )
-@pytest.mark.parametrize("has_run", fails("KI01: ids from after the backup stay used"))
+@pytest.mark.parametrize("has_run", [False, True])
 def test_KI01_a_job_can_be_run_again_on_a_table_from_before_it(up, tmp_path, statement, has_run):
     cluster = up(FLAGS)
     cluster.both("CREATE TABLE t AS SELECT 1 AS id")
@@ -127,7 +127,7 @@ def test_KI04_an_undo_after_an_upgrade_loses_no_change_that_was_passed_over(up, 
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_stuck", fails("KI05: a worker that takes a connection and is not heard counts as gone"))
+@pytest.mark.parametrize("is_stuck", [False, True])
 def test_KI05_a_trusted_catalog_waits_for_a_running_worker_whose_disk_is_stuck(faulty, is_stuck):  # noqa: F811
     cluster = faulty("--workers 3")
     cluster.load("t", ids(0, 1000))
@@ -149,7 +149,7 @@ def test_KI05_a_trusted_catalog_waits_for_a_running_worker_whose_disk_is_stuck(f
     assert eventually(lambda: count_or_none(cluster)) == 1005
 
 
-@pytest.mark.parametrize("is_replaced", fails("KI06: a backup asks no worker whether the catalog is current"))
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_KI06_a_backup_that_succeeds_has_every_acknowledged_row(up, tmp_path, is_replaced):
     cluster, place = up("--workers 2 --partitions 1"), tmp_path / "backup"
     cluster.sql("CREATE TABLE t (k BIGINT)")
@@ -165,9 +165,7 @@ def test_KI06_a_backup_that_succeeds_has_every_acknowledged_row(up, tmp_path, is
             assert [table["rows"] for table in tables if table["name"] == "t"] == [1]
 
 
-@pytest.mark.parametrize(
-    "has_a_new_column", fails("KI07: a new column in any file ends the search for the others' rows")
-)
+@pytest.mark.parametrize("has_a_new_column", [False, True])
 def test_KI07_sync_does_not_double_a_copy_when_a_column_arrives(up, tmp_path, has_a_new_column):
     cluster, folder = up(FLAGS), tmp_path / "feed"
     folder.mkdir()
@@ -219,7 +217,7 @@ def await_a_pass(cluster):
     [([1000, 1001, 1002, 1100], range(9, 1000, 30), [], 38), (range(5), range(100, 140), ["--replace"], 40)],
     ids=["older_rows", "beyond_a_gap"],
 )
-@pytest.mark.parametrize("at_once", fails("KI09: a backup does not keep a young count as it is"))
+@pytest.mark.parametrize("at_once", [False, True])
 def test_KI09_a_restore_deletes_no_rows_that_a_young_count_holds(up, tmp_path, before, then, flags, rows, at_once):
     cluster = up(FLAGS)
     load_days(cluster, "t", before)
@@ -234,7 +232,7 @@ def test_KI09_a_restore_deletes_no_rows_that_a_young_count_holds(up, tmp_path, b
     assert (count(cluster, "t"), count(cluster, "u")) == (rows, rows)
 
 
-@pytest.mark.parametrize("has_a_key", fails("KI10: the restore's load takes the key's first column as its shard key"))
+@pytest.mark.parametrize("has_a_key", [False, True])
 def test_KI10_a_table_with_no_shard_key_is_restored_with_none(up, tmp_path, has_a_key):
     cluster = up(FLAGS)
     cluster.sql("CREATE TABLE t AS SELECT true AS is_open, 1 AS id")
@@ -263,7 +261,7 @@ def test_KI11_rows_that_are_brought_back_in_an_outage_outlive_either_zone(up, is
     assert lost_rows(cluster) <= 100
 
 
-@pytest.mark.parametrize("is_named", fails("KI12: a statement that found nothing to do belongs to no table"))
+@pytest.mark.parametrize("is_named", [False, True])
 def test_KI12_a_drop_that_is_sent_again_spares_the_restored_table(up, tmp_path, is_named):
     old, new = up(FLAGS), up(FLAGS)
 
@@ -279,7 +277,7 @@ def test_KI12_a_drop_that_is_sent_again_spares_the_restored_table(up, tmp_path, 
     assert count(new, "t") == 2
 
 
-@pytest.mark.parametrize("is_cut_off", fails("KI13: a witness takes any prompt failure for a refusal"))
+@pytest.mark.parametrize("is_cut_off", [False, True])
 def test_KI13_a_witness_that_had_no_route_to_the_coordinator_does_not_vouch(faulty, is_cut_off):  # noqa: F811
     cluster = faulty("--workers 3")
     cluster.load("t", ids(0, 1000))

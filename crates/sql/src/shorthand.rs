@@ -128,13 +128,18 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
     } else if let Some(spelled) = arguments(call).and_then(|args| fill(&template(&name, &args)?, &args)) {
         *expr = spelled;
     } else if name == "to_date"
-        && let Some([_, pattern]) = arguments(call).as_deref()
-        && text_of(pattern).is_some_and(|it| !it.contains('%'))
+        && let Some([text, pattern]) = arguments(call).as_deref()
+        && let Some(pattern) = text_of(pattern).filter(|it| !it.contains('%'))
     {
-        return Err(Error::user(
-            Code::Unsupported,
-            "to_date takes the patterns of strftime, such as '%m/%d/%Y'",
-        ));
+        let usage = |_| {
+            Error::user(
+                Code::Unsupported,
+                "to_date takes YYYY, MM, DD and Mon, or the patterns of strftime, such as '%m/%d/%Y'",
+            )
+        };
+        let pattern = Expr::value(Value::SingleQuotedString(translated(&pattern).map_err(usage)?));
+        *expr =
+            fill("to_date($1, $2)", &[text, &pattern]).ok_or_else(|| Error::bug("a template is wrong"))?;
     }
     Ok(())
 }

@@ -157,7 +157,10 @@ impl Member {
             let heeded = match announce.from.cluster {
                 Some(_) => {
                     let reply = self.peers.call(coordinator, &announce).await;
-                    reply.inspect_err(|_| self.contact.note_failure(asked)).unwrap_or_default()
+                    if reply.is_err() {
+                        self.contact.note_failure(coordinator, asked).await;
+                    }
+                    reply.unwrap_or_default()
                 }
                 None => Heeded::default(),
             };

@@ -91,6 +91,10 @@ impl Doubts {
         self.trust.is_some()
     }
 
+    pub(super) fn gives_up(&self, worker: &Worker) -> bool {
+        self.trust.as_ref().is_some_and(|trust| trust.names(worker))
+    }
+
     pub(super) fn has_heard(&self, worker: &Worker, has_mirror: bool) -> bool {
         self.hearing.lock().word_of(worker).is_some_and(|word| word.has_mirror || !has_mirror)
     }
@@ -147,6 +151,9 @@ impl Metastore {
         }
         self.make_sure().await?;
         self.require_no_other_catalog().await?;
+        if self.doubts.lost_number.load(Relaxed) > self.catalog.known().version {
+            self.note_predecessors().await;
+        }
         patiently(|| self.catalog.enrol(&self.name, &self.address)).await?;
         patiently(|| self.skip_lost_numbers()).await?;
         if self.doubts.is_trusted() && !self.bears_out(&self.marks.get()) {
@@ -302,7 +309,9 @@ impl Metastore {
                     Error::transient(Code::CatalogUnavailable, "the catalog is catching up; try again")
                 }
                 Ok(Ok(snapshot)) if let Some(trust) = trust.filter(|_| snapshot.version > 0) => {
-                    let awaited = trust.awaited(hearing.unheard(&snapshot)).await;
+                    let mut unheard = hearing.unheard(&snapshot);
+                    unheard.retain(|worker| !trust.names(worker));
+                    let awaited = self.perhaps_running(unheard).await;
                     // A worker that shows signs of life is waited for, however long it takes to read its mirror.
                     self.ask_unheard().await?;
                     if self.doubts.hearing.lock().len() != heard {

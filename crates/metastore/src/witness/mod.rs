@@ -45,6 +45,7 @@
 mod announce;
 mod contact;
 mod doubt;
+mod fence;
 mod handover;
 mod hearing;
 mod marks;
@@ -233,6 +234,7 @@ pub(crate) struct Witnesses {
     laggards: mirroring::Laggards,
     long_sends: mirroring::LongSends,
     rooms: neighbours::SpareRooms,
+    fence: tokio::sync::Mutex<fence::Fence>,
     /// Up to this version, every joining of workers is known to be mirrored on earlier ones.
     handed_over: AtomicU64,
     /// The last version that has been sent to the witnesses, whether or not they took it.
@@ -355,7 +357,7 @@ impl Metastore {
             )));
         }
         self.mark_acknowledged(version).await;
-        Ok(())
+        self.fence_predecessors().await.map_err(not_safe)
     }
 
     /// The snapshot for a client to read, with every change that has been acknowledged. One that `may_leave` is told

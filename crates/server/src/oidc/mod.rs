@@ -161,8 +161,12 @@ impl Oidc {
         if claims["nonce"] != *attempt.nonce {
             return Err(refused("the provider's answer is for another sign-in"));
         }
-        let renewal = Renewal::of(&tokens, &claims);
-        Ok((self.with_user_info(claims, &tokens, &provider).await?, renewal))
+        let mut renewal = Renewal::of(&tokens, &claims);
+        let claims = self.with_user_info(claims, &tokens, &provider).await?;
+        if let Some(renewal) = &mut renewal {
+            self.try_renewal(&claims, renewal).await;
+        }
+        Ok((claims, renewal))
     }
 
     async fn with_user_info(&self, mut claims: Value, tokens: &Value, provider: &Discovery) -> Result<Value> {
