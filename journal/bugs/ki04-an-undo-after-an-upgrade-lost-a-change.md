@@ -8,6 +8,8 @@
 
 **Cause.** The undo goes by the records of crates/write/src/amend/passed_over.rs, and takes an entry of format 18, which has none, for one that passed over nothing.
 
-**Fix.** Open.
+**Fix.** An earlier format's write to a keyed table counts as one that may have passed over any change.
+
+**Cost.** A load that such a write followed cannot be undone after the upgrade. The refusal names `RESTORE`.
 
 **Test.** `KI04` in tests/defects/test_operators_again.py. It opens a folder that 9b80bfc7 wrote. Its control makes the same loads on this release.

@@ -8,6 +8,8 @@
 
 **Cause.** `stage_tombstones` in crates/ballpark/src/client/backup/restore.rs stages them under a key that goes only by the table's name and the ids of its loads. Giving a restore up does not drop them, so they also keep their room for good.
 
-**Fix.** Open.
+**Fix.** The id of a table's load, and so that key, goes by the segments of its deleted keys too.
+
+**Open.** Those of a restore that is given up keep their room.
 
 **Test.** `KI15` in tests/defects/test_operators_again.py. Its control has no restore that fails.

@@ -114,7 +114,7 @@ def pass_over_a_change(cluster):
         cluster.run("load", "t", "-", *flags, input=f"id,v\n{rows}")
 
 
-@pytest.mark.parametrize("is_upgraded", fails("KI04: the last release did not record what it passed over"))
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_KI04_an_undo_after_an_upgrade_loses_no_change_that_was_passed_over(up, is_upgraded):
     cluster = up(FLAGS)
     if is_upgraded:
@@ -350,7 +350,7 @@ def test_KI14_a_restore_after_an_upgrade_brings_back_deleted_keys_and_load_ids(u
     assert cluster.sql(f"SELECT id FROM {table} ORDER BY id") == {"keyed": [[1]], "plain": [[1], [2]]}[table]
 
 
-@pytest.mark.parametrize("has_failed", fails("KI15: the deleted keys of a restore that failed stay staged"))
+@pytest.mark.parametrize("has_failed", [False, True])
 def test_KI15_a_restore_has_the_deleted_keys_of_its_own_version(up, tmp_path, has_failed):
     cluster, place = up(FLAGS), tmp_path / "backup"
     feed(cluster, "1,1,u")

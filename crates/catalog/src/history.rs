@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Code, Error, Result};
-use ballpark_storage::SegmentId;
+use ballpark_storage::{SegmentId, primary_key};
 use imbl::{HashMap, OrdMap};
 use itertools::Itertools;
 use postcard::ser_flavors::Size;
@@ -510,6 +510,10 @@ impl History {
             loaded: Vec::new(),
         };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
+        // Up to format 18 no entry says which changes its upsert passed over, so they may be any.
+        if format_of(record) <= 18 && entry.change.parts().iter().any(may_be_an_upsert) {
+            self.take_in(&Change::PassOver { keys: Vec::new() }, &mut made);
+        }
         Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp, format_of(record));
         if entry.change.parts().iter().any(may_end_a_table)
             || made.snapshot.tables.len() < before.tables.len()
@@ -833,6 +837,10 @@ fn left_projections<'a>(
     emptied
         .map(|stored| stored.info.id)
         .chain(replaced.into_iter().copied().filter(|&id| after.segment(id).is_none()))
+}
+
+fn may_be_an_upsert(change: &Change) -> bool {
+    matches!(change, Change::Write(it) if it.rewrite.is_none() && !primary_key(&it.table.schema).is_empty())
 }
 
 /// A record is its format (4 bytes), the checksum of the rest (8 bytes), and the value in postcard.

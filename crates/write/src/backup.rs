@@ -111,6 +111,9 @@ pub struct BackedUpTable {
     /// those of its mask files, then its map of columns if it has one. A release that knows neither cannot read such an entry, and so
     /// brings back no deleted row or column.
     pub segments: Vec<String>,
+    /// The segments of its deleted keys, as a restore finds them in the list.
+    #[serde(skip)]
+    pub deleted_keys: Vec<String>,
 }
 
 /// Loads that went in before their table's columns were changed. A repeat of one is compared in the columns that it had.
@@ -253,6 +256,7 @@ impl BackedUpTable {
             newest_day: day_if(true),
             unconfirmed_day: day_if(false),
             segments,
+            deleted_keys: Vec::new(),
         }
     }
 }

@@ -206,6 +206,12 @@ async fn restore_from(
             }
         }
     }
+    let of_owner =
+        |it: &BackedUpTable| Some((tombstones_owner(&it.definition.name)?.to_owned(), it.segments.clone()));
+    let mut deleted_keys = BTreeMap::from_iter(tables.iter().filter_map(of_owner));
+    for table in &mut tables {
+        table.deleted_keys = deleted_keys.remove(&table.definition.name).unwrap_or_default();
+    }
     // A cluster makes this table for itself, within minutes of starting.
     let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
     // A feed may go on as soon as its table is there, so the keys that were deleted are staged before that.
@@ -476,9 +482,11 @@ async fn has_retention(client: &Client, name: &str) -> Result<bool> {
     Ok(list(client).await?.tables.iter().any(|it| it.definition.name == name && it.retention.is_some()))
 }
 
-/// Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.
+/// Two restores that race load the table once. Receipts and deleted keys that wait for another backup's rows stay apart.
 fn load_id_of(table: &BackedUpTable) -> String {
-    let identity = xxh3_64(format!("{:?}", (&table.definition.name, &table.receipts)).as_bytes());
+    let identity = xxh3_64(
+        format!("{:?}{}", (&table.definition.name, &table.receipts), table.deleted_keys.concat()).as_bytes(),
+    );
     format!("{} {identity:016x}", Backup::LOAD_ID)
 }
 
