@@ -21,7 +21,6 @@ from test_replaced_coordinator import replacement
 from test_sick_disks import disk_faults, faulty  # noqa: F401
 from test_upgrade import FLAGS, FOLDERS, upgrade
 from test_upkeep_and_restores import (
-    SHORT_HISTORY,
     comes_about,
     count,
     load_days,
@@ -95,7 +94,7 @@ def test_KI02_so_do_rows_that_a_retention_keeps(up, in_the_outage):
     assert lost_rows(cluster) == 0
 
 
-@pytest.mark.parametrize("at_once", fails("KI03: one that leaves meanwhile is started again; it races", strict=False))
+@pytest.mark.parametrize("at_once", [False, True])
 def test_KI03_a_restart_does_not_undo_a_retirement_that_is_under_way(up, at_once):
     cluster = up("--workers 5 --copies 2 --partitions 1")
 
@@ -115,7 +114,7 @@ def pass_over_a_change(cluster):
         cluster.run("load", "t", "-", *flags, input=f"id,v\n{rows}")
 
 
-@pytest.mark.parametrize("is_upgraded", fails("KI04: the last release did not record what it passed over"))
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_KI04_an_undo_after_an_upgrade_loses_no_change_that_was_passed_over(up, is_upgraded):
     cluster = up(FLAGS)
     if is_upgraded:
@@ -179,8 +178,9 @@ def test_KI07_sync_does_not_double_a_copy_when_a_column_arrives(up, tmp_path, ha
 
 
 def expire_on_full_disks(folder, undated=0):
+    """The history is the default, since a checkpoint would free a few pages of the mirrors, and so make room for a mask."""
     disks = [small_disk(Path(folder) / f"cluster/data/worker-{number}", "60m") for number in (0, 1)]
-    cluster = Cluster(folder, f"--workers 2 --partitions 1 --layout fixed {SHORT_HISTORY}")
+    cluster = Cluster(folder, "--workers 2 --partitions 1 --layout fixed")
     for first in (0, 10, 20):
         day = (
             f"CASE WHEN range + {first} >= {undated} THEN DATE '2020-01-01' + CAST({first} + range % 10 AS INTEGER) END"
@@ -198,7 +198,7 @@ def expire_beside_an_undated_row(folder):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_a_null", fails("KI08: a segment with an undated row needs a mask"))
+@pytest.mark.parametrize("has_a_null", [False, True])
 def test_KI08_a_retention_frees_a_full_disk_though_a_row_has_no_date(tmp_path, has_a_null):
     alone(expire_beside_an_undated_row if has_a_null else expire_on_full_disks, tmp_path)
 
@@ -324,8 +324,17 @@ def make_mistakes(cluster):
     eventually(lambda: any(int(file.stem) >= version for file in cluster.dir.glob("catalog/checkpoints/[0-9]*")))
 
 
-@pytest.mark.parametrize("table", ["keyed", "plain"])
-@pytest.mark.parametrize("is_upgraded", fails("KI14: the last release's versions lack what a RESTORE now goes by"))
+@pytest.mark.parametrize(
+    ("table", "is_upgraded"),
+    [
+        ("keyed", False),
+        ("keyed", True),
+        ("plain", False),
+        pytest.param(
+            "plain", True, marks=pytest.mark.xfail(reason="KI14: the last release forgot an undone load's id")
+        ),
+    ],
+)
 def test_KI14_a_restore_after_an_upgrade_brings_back_deleted_keys_and_load_ids(up, table, is_upgraded):
     cluster = up(f"{FLAGS} {BRIEF_HISTORY}", **clock(1))
     if is_upgraded:
@@ -339,6 +348,28 @@ def test_KI14_a_restore_after_an_upgrade_brings_back_deleted_keys_and_load_ids(u
     else:
         load_once(cluster)
     assert cluster.sql(f"SELECT id FROM {table} ORDER BY id") == {"keyed": [[1]], "plain": [[1], [2]]}[table]
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_KI15_a_restore_has_the_deleted_keys_of_its_own_version(up, tmp_path, has_failed):
+    cluster, place = up(FLAGS), tmp_path / "backup"
+    feed(cluster, "1,1,u")
+    feed(cluster, "2,5,d")
+    cluster.run("backup", place)
+    first = json.loads((place / "backup.json").read_text())
+    cluster.sql('DELETE FROM "keyed (deleted keys)"')
+    cluster.run("backup", place)
+    cluster.sql("DROP TABLE keyed")
+    if has_failed:
+        [segment] = next(table["segments"] for table in first["tables"] if table["name"] == "keyed")
+        file = place / f"segments/{segment}.segment"
+        aside = file.rename(tmp_path / "aside")
+        assert cluster.run("restore", place, "keyed", "--version", first["snapshot"], check=False).returncode
+        aside.rename(file)
+
+    cluster.run("restore", place, "keyed")
+    feed(cluster, "2,1,u")
+    assert cluster.sql("SELECT id FROM keyed ORDER BY id") == [[1], [2]]
 
 
 def write_fixture(scratch):
