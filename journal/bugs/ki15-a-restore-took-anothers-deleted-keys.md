@@ -13,3 +13,5 @@
 **Open.** Those of a restore that is given up keep their room.
 
 **Test.** `KI15` in tests/defects/test_operators_again.py. Its control has no restore that fails.
+
+**The test was changed.** It named no version, and so finished the failed restore of the first one, as the command said. It now names the second, and still fails without the fix.

@@ -367,7 +367,7 @@ def test_KI15_a_restore_has_the_deleted_keys_of_its_own_version(up, tmp_path, ha
         assert cluster.run("restore", place, "keyed", "--version", first["snapshot"], check=False).returncode
         aside.rename(file)
 
-    cluster.run("restore", place, "keyed")
+    cluster.run("restore", place, "keyed", "--version", json.loads((place / "backup.json").read_text())["snapshot"])
     feed(cluster, "2,1,u")
     assert cluster.sql("SELECT id FROM keyed ORDER BY id") == [[1], [2]]
 
