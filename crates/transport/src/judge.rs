@@ -131,6 +131,11 @@ impl Judge {
         }
     }
 
+    /// It was late for what may be others' fault, so it is examined and nothing is held against it.
+    pub fn suspect(&self, address: &str, now: Instant) {
+        self.summon(address, self.records.lock().entry(address.into()).or_default(), now);
+    }
+
     /// Another node has found it slow or silent.
     pub fn hear_ill_of(&self, address: &str, now: Instant) {
         let mut records = self.records.lock();

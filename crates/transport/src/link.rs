@@ -3,7 +3,7 @@
 //! A killed node refuses connections, but a paused or cut-off one looks just like one that is thinking.
 //! So while anything is awaited from a node, it is sent a *pulse* four times a second, which also renews
 //! the leases of its tasks. Only one is out at a time, so that a node that hears but cannot answer gets no more.
-//! A pulse first takes the requests' connection, which costs no handshake. If that is slow, pulses get a connection of
+//! A pulse first takes the requests' connection, which costs no handshake. If that is slow, pulses get a *line* of
 //! their own, which [a thread of their own](crate::pulses) drives at each end. So they wait behind no work.
 //!
 //! ```text
@@ -31,10 +31,11 @@ use std::time::Duration;
 use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion_distributed::grpc::BoxCloneSyncChannel;
+use futures::TryFutureExt;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -47,15 +48,17 @@ use uuid::Uuid;
 
 use crate::credentials::Dialling;
 use crate::lease::{Renew, TERM};
-use crate::pulses::{self, Lane};
+use crate::pulses::{self, Answer, Lane, Line};
 use crate::way::Way;
 use crate::wire::{self, Frames};
 use crate::{Budget, Credentials, Extra, Request};
 
 const PULSE_EVERY: Duration = Duration::from_millis(250);
+/// Pulses would otherwise take much of what a starved machine has. A lease still outlasts one that is lost.
+const PULSE_IN_AN_OVERLOAD_EVERY: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(50);
 /// A pulse unanswered for this long makes the node silent.
-const SILENT_AFTER: Duration = Duration::from_millis(450);
+pub(crate) const SILENT_AFTER: Duration = Duration::from_millis(450);
 const SILENT_IN_AN_OVERLOAD_AFTER: Duration = Duration::from_secs(2);
 /// A pulse unanswered for this long is sent again on new connections. After a cut, the old ones would
 /// wait out TCP's ever longer pauses between retransmissions.
@@ -123,7 +126,7 @@ pub(crate) struct Link {
 struct State {
     requests: Option<BoxCloneSyncChannel>,
     to_a_coordinator: Option<BoxCloneSyncChannel>,
-    pulses: Option<BoxCloneSyncChannel>,
+    pulses: Option<Line>,
     last_pulse: Instant,
     awaited: usize,
     tasks: HashSet<Uuid>,
@@ -190,7 +193,7 @@ impl Link {
 
     /// Whether the node answers a padded pulse on a new connection. Its bytes are no sign of life on the link's own way.
     pub async fn answers_by(&self, way: watch::Receiver<Way>) -> bool {
-        let channel = self.dial_by(way, &self.origin.credentials.to_any_node, Lane::Requests, Arc::default());
+        let channel = self.dial_by(way, &self.origin.credentials.to_any_node, Arc::default());
         let pulse = wire::encode(&Renew { tasks: Vec::new(), padding: vec![0; PADDING_BYTES] });
         let Ok(pulse) = pulse else { return false };
         unary(channel, Renew::METHOD, None, pulse).await.is_ok()
@@ -223,7 +226,7 @@ impl Link {
     }
 
     fn requests_channel(&self) -> BoxCloneSyncChannel {
-        let dial = || self.dial(&self.origin.credentials.to_any_node, Lane::Requests);
+        let dial = || self.dial(&self.origin.credentials.to_any_node);
         self.state.lock().requests.get_or_insert_with(dial).clone()
     }
 
@@ -231,7 +234,7 @@ impl Link {
         if !R::IS_FOR_COORDINATORS {
             return self.channel();
         }
-        let dial = || self.dial(&self.origin.credentials.to_a_coordinator, Lane::Requests);
+        let dial = || self.dial(&self.origin.credentials.to_a_coordinator);
         self.state.lock().to_a_coordinator.get_or_insert_with(dial).clone()
     }
 
@@ -331,7 +334,7 @@ impl Link {
         loop {
             tokio::time::sleep_until(next).await;
             let sent = Instant::now();
-            next = sent + PULSE_EVERY;
+            next = sent + if self.is_overloaded() { PULSE_IN_AN_OVERLOAD_EVERY } else { PULSE_EVERY };
             let Some(renew) = self.due_pulse() else { break };
             let is_padded = !renew.padding.is_empty();
             let answered = self.pulse(renew).await;
@@ -376,13 +379,17 @@ impl Link {
                 reply = &mut reply => Some(reply),
                 () = self.tick() => None,
             };
-            let is_heard = reply.unwrap_or_else(|| self.traffic().received != received);
-            if is_heard && !was_silent && (SILENT_AFTER..self.away_after()).contains(&quiet) {
+            let is_heard = reply.map_or_else(|| self.traffic().received != received, |it| it.is_some());
+            let says_it_is_late = reply.flatten().is_some_and(|answer| answer.is_late);
+            if is_heard
+                && !was_silent
+                && (says_it_is_late || (SILENT_AFTER..self.away_after()).contains(&quiet))
+            {
                 let peers = self.origin.open_links.load(Relaxed);
                 self.origin.budget.note_late(&self.address, peers, Instant::now().into_std());
             }
-            if let Some(is_answered) = reply {
-                return is_answered;
+            if let Some(answer) = reply {
+                return answer.is_some();
             }
             (waited, quiet) = (waited + TICK, if is_heard { Duration::ZERO } else { quiet + TICK });
             if quiet >= self.silent_after() {
@@ -393,55 +400,61 @@ impl Link {
         false
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.origin.budget.is_overloaded(Instant::now().into_std())
+    }
+
     /// A node that comes back after longer was not late, but truly away.
     fn away_after(&self) -> Duration {
-        if self.origin.budget.is_overloaded(Instant::now().into_std()) { CALL_PATIENCE } else { REDIAL_AFTER }
+        if self.is_overloaded() { CALL_PATIENCE } else { REDIAL_AFTER }
     }
 
     fn silent_after(&self) -> Duration {
-        let is_excused =
-            !self.silent.load(Relaxed) && self.origin.budget.is_overloaded(Instant::now().into_std());
+        let is_excused = !self.silent.load(Relaxed) && self.is_overloaded();
         if is_excused { SILENT_IN_AN_OVERLOAD_AFTER } else { SILENT_AFTER }
     }
 
-    /// Whether it was answered.
-    async fn send_pulse(&self, message: Bytes) -> bool {
-        let send = async |channel| unary(channel, Renew::METHOD, None, message.clone()).await.is_ok();
-        if self.has_pulses_apart() {
-            return send(self.pulse_channel()).await;
+    async fn send_pulse(&self, message: Bytes) -> Option<Answer> {
+        if self.has_a_line() {
+            if let Some(answer) = self.line().send(message.clone()).await {
+                return Some(answer);
+            }
+            // The node may have been restarted since the line was last used.
+            self.state.lock().pulses = None;
         }
         let apart = async {
             sleep(APART_AFTER).await;
             while !self.may_dial() {
                 sleep(PULSE_EVERY).await;
             }
-            send(self.pulse_channel()).await
+            self.line().send(message.clone()).await
         };
         tokio::select! {
-            is_answered = send(self.requests_channel()) => is_answered,
-            true = apart => true,
+            reply = unary(self.requests_channel(), Renew::METHOD, None, message.clone()) => reply.ok().map(|_| Answer::default()),
+            Some(answer) = apart => Some(answer),
         }
     }
 
     /// While a pulse depends on this node's own network threads, the time that those keep it waiting is not counted.
     async fn tick(&self) {
         sleep(TICK).await;
-        if !self.has_pulses_apart() {
+        if !self.has_a_line() {
             _ = self.origin.network.spawn(async {}).await;
         }
     }
 
-    fn has_pulses_apart(&self) -> bool {
+    fn has_a_line(&self) -> bool {
         self.state.lock().pulses.is_some()
     }
 
-    fn pulse_channel(&self) -> BoxCloneSyncChannel {
+    fn line(&self) -> Line {
         let state = &mut *self.state.lock();
         state.last_pulse = Instant::now();
-        state
-            .pulses
-            .get_or_insert_with(|| self.dial(&self.origin.credentials.to_any_node, Lane::Pulses))
-            .clone()
+        let open = || {
+            let (ways, dialling) = (self.way.subscribe(), self.origin.credentials.to_any_node.clone());
+            Line::open(self.dialler(ways, dialling, self.counters.clone()).connect(Lane::Pulses))
+        };
+        state.pulses.get_or_insert_with(open).clone()
     }
 
     /// Whether another connection may be opened, though none is known to be broken.
@@ -456,49 +469,24 @@ impl Link {
     }
 
     /// A connection that opens when it is first used, and again after it breaks.
-    fn dial(&self, dialling: &Dialling, lane: Lane) -> BoxCloneSyncChannel {
-        self.dial_by(self.way.subscribe(), dialling, lane, self.counters.clone())
+    fn dial(&self, dialling: &Dialling) -> BoxCloneSyncChannel {
+        self.dial_by(self.way.subscribe(), dialling, self.counters.clone())
+    }
+
+    fn dialler(&self, ways: watch::Receiver<Way>, dialling: Dialling, counters: Arc<Counters>) -> Dialler {
+        Dialler { address: self.address.clone(), origin: self.origin.clone(), ways, dialling, counters }
     }
 
     fn dial_by(
         &self,
         ways: watch::Receiver<Way>,
-        &(ref tls, name): &Dialling,
-        lane: Lane,
+        dialling: &Dialling,
         counters: Arc<Counters>,
     ) -> BoxCloneSyncChannel {
-        let (address, tls, origin) =
-            (self.address.clone(), TlsConnector::from(tls.clone()), self.origin.clone());
-        let connect_by = move |way: Way| {
-            let (address, tls, origin) = (address.clone(), tls.clone(), origin.clone());
-            let (reads, writes) = (counters.clone(), counters.clone());
-            async move {
-                let mut socket = way.connect(&address, &origin.credentials).await?;
-                reads.connections.fetch_add(1, Relaxed);
-                if lane == Lane::Pulses {
-                    socket.write_u8(pulses::MARK).await?;
-                }
-                let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
-                let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
-                let name = ServerName::try_from(name).map_err(io::Error::other)?;
-                tls.connect(name, socket).await.map(TokioIo::new)
-            }
-        };
-        // Requests that are still waiting for their connection follow the link to its next way.
-        let connect = tower::service_fn(move |_| {
-            let (ways, connect_by) = (ways.clone(), connect_by.clone());
-            async move {
-                loop {
-                    let way = ways.borrow().clone();
-                    tokio::select! {
-                        biased;
-                        () = way.abandoned.cancelled() => {}
-                        connected = connect_by(way.clone()) => return connected,
-                    }
-                }
-            }
-        });
-        let _driver = if lane == Lane::Pulses { pulses::thread() } else { &self.origin.network }.enter();
+        let dialler = self.dialler(ways, dialling.clone(), counters);
+        let connect =
+            tower::service_fn(move |_| dialler.clone().connect(Lane::Requests).map_ok(TokioIo::new));
+        let _network = self.origin.network.enter();
         let channel = self.endpoint.connect_with_connector_lazy(connect);
         BoxCloneSyncChannel::new(channel.map_request(|mut request: http::Request<_>| {
             request.headers_mut().insert(wire::PROTOCOL_HEADER, wire::PROTOCOL);
@@ -506,6 +494,47 @@ impl Link {
             request.headers_mut().insert(wire::TIME_ZONES_HEADER, rules);
             request
         }))
+    }
+}
+
+/// What it takes to open a connection of a link.
+#[derive(Clone)]
+struct Dialler {
+    address: String,
+    origin: Arc<Origin>,
+    ways: watch::Receiver<Way>,
+    dialling: Dialling,
+    counters: Arc<Counters>,
+}
+
+impl Dialler {
+    /// Requests that are still waiting for their connection follow the link to its next way.
+    async fn connect(self, lane: Lane) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin> {
+        loop {
+            let way = self.ways.borrow().clone();
+            tokio::select! {
+                biased;
+                () = way.abandoned.cancelled() => {}
+                connected = self.connect_by(&way, lane) => return connected,
+            }
+        }
+    }
+
+    async fn connect_by(
+        &self,
+        way: &Way,
+        lane: Lane,
+    ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
+        let (reads, writes, (tls, name)) =
+            (self.counters.clone(), self.counters.clone(), self.dialling.clone());
+        let mut socket = way.connect(&self.address, &self.origin.credentials).await?;
+        reads.connections.fetch_add(1, Relaxed);
+        if lane == Lane::Pulses {
+            socket.write_u8(pulses::MARK).await?;
+        }
+        let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
+        let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
+        TlsConnector::from(tls).connect(ServerName::try_from(name).map_err(io::Error::other)?, socket).await
     }
 }
 

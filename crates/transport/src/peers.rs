@@ -185,6 +185,10 @@ impl Peers {
         self.judge().note(address, showing, Instant::now());
     }
 
+    pub fn suspect(&self, address: &str) {
+        self.judge().suspect(address, Instant::now());
+    }
+
     pub fn hear_ill_of(&self, address: &str) {
         self.judge().hear_ill_of(address, Instant::now());
     }

@@ -142,8 +142,13 @@ impl Server {
             return Ok(self.closing.run_until_cancelled(relay.carry(socket)).await.unwrap_or(Ok(()))?);
         }
         let asker = self.credentials.holder_of(socket.get_ref().1.peer_certificates().unwrap_or_default());
+        if lane == Lane::Pulses {
+            let reply_to = |pulse| self.router.answer_call(asker, Renew::METHOD, pulse);
+            let answering = pulses::answer_line(socket, &self.watchdog, reply_to);
+            return Ok(self.closing.run_until_cancelled(answering).await.unwrap_or(Ok(()))?);
+        }
         let server = self.clone();
-        let service = hyper::service::service_fn(move |request| server.clone().answer(asker, lane, request));
+        let service = hyper::service::service_fn(move |request| server.clone().answer(asker, request));
         let connection = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .auto_date_header(false)
@@ -166,19 +171,11 @@ impl Server {
     async fn answer(
         self: Arc<Self>,
         asker: Asker,
-        lane: Lane,
         request: http::Request<Incoming>,
     ) -> Result<http::Response<Body>, Infallible> {
         if let Some(mismatch) = wire::protocol_mismatch(request.headers()) {
             note_mismatch(&mismatch);
             return Ok(mismatch.into_http());
-        }
-        if lane == Lane::Pulses {
-            let is_a_pulse = request.uri().path().strip_prefix(wire::CALL_PATH) == Some(Renew::METHOD);
-            if !is_a_pulse || stages::attempt_of(request.headers()).is_some() {
-                return Ok(Status::unimplemented("this connection is for pulses").into_http());
-            }
-            self.watchdog.until_unstuck().await;
         }
         if let Some(attempt) = stages::attempt_of(request.headers()) {
             return Ok(stages::answer((self.router.stage_host)(attempt), request).await);

@@ -324,8 +324,11 @@ impl<'a> Exchange<'a> {
                 Either::Left((Err(cause), others)) if cause.is_transient() => others.await.map_err(|_| cause),
                 Either::Left((outcome, _)) => outcome,
                 Either::Right((Ok(replies), _)) => {
-                    // A relay is late whenever one of its holders is.
-                    note(if target.relays_for.is_some() { Showing::Late } else { Showing::Overtaken });
+                    match target.relays_for {
+                        // A relay is late whenever one of its holders is.
+                        Some(_) => self.node.peers.suspect(target.address),
+                        None => note(Showing::Overtaken),
+                    }
                     Ok(replies)
                 }
                 Either::Right((Err(_), first)) => first.await,
