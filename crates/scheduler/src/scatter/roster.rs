@@ -20,10 +20,8 @@ pub type Time = Duration;
 pub const SHUNNED: f64 = 2.5;
 
 /// A shunned worker cannot show that it has recovered, so its record fades: one that was 16 times slower is
-/// taken for 4 times slower after a half-life. That is as long as it has been seen to be slow, within these
-/// bounds. So a pause or a cut is forgiven almost at once, and a machine that stays slow is seldom tried.
-const SHORTEST_HALF_LIFE: Duration = Duration::from_secs(1);
-const LONGEST_HALF_LIFE: Duration = Duration::from_secs(8);
+/// taken for 4 times slower after this. To keep away from one that stays slow is the judge's business.
+const HALF_LIFE: Duration = Duration::from_secs(1);
 
 /// A worker that is less slow than this is as good as any. Heeding less would heed noise, and move partitions
 /// from one holder to another for nothing.
@@ -57,7 +55,7 @@ pub struct Roster {
 #[cfg(test)]
 impl Default for Roster {
     fn default() -> Self {
-        Self::new(Extra::Hedge, Instant::now())
+        Self { testifies: true, ..Self::new(Extra::Hedge, Instant::now()) }
     }
 }
 
@@ -70,20 +68,15 @@ struct Record {
     /// The logarithm of how many times longer than its peers it takes, as of `observed`.
     lag: f64,
     observed: Time,
-    /// Since when it has been found slow every time.
-    slow_since: Option<Time>,
 }
 
 impl Record {
     fn lag(&self, now: Time) -> f64 {
-        let slow_for = self.observed.saturating_sub(self.slow_since.unwrap_or(self.observed));
-        let half_life = slow_for.clamp(SHORTEST_HALF_LIFE, LONGEST_HALF_LIFE);
-        self.lag * 0.5_f64.powf(now.saturating_sub(self.observed).div_duration_f64(half_life))
+        self.lag * 0.5_f64.powf(now.saturating_sub(self.observed).div_duration_f64(HALF_LIFE))
     }
 
     fn set_lag(&mut self, lag: f64, now: Time) {
         (self.lag, self.observed) = (lag.min(SLOWEST.ln()), now);
-        self.slow_since = self.slow_since.or(Some(now)).filter(|_| lag > WELL.ln());
     }
 }
 
@@ -178,12 +171,19 @@ mod tests {
 
     #[test]
     fn under_a_merge_tree_a_late_worker_is_shunned_only_once_the_judge_finds_it_slow() {
-        let mut roster = Roster { testifies: true, heeds_lateness: false, ..Roster::default() };
+        let mut roster = Roster { heeds_lateness: false, ..Roster::default() };
         let (second, worker) = (Duration::from_secs(1), "worker".into());
         (0..60).for_each(|at| roster.observe(&worker, 10.0, at * second));
         assert_eq!(roster.slowness(&worker, 60 * second), 1.0);
         (60..66).for_each(|at| roster.overtaken(&worker, 3.0, at * second));
         assert!(roster.is_shunned(&worker, 66 * second));
+    }
+
+    #[test]
+    fn a_worker_that_was_only_late_is_soon_used_again_however_long_it_was() {
+        let (mut roster, second, worker) = (Roster::default(), Duration::from_secs(1), "worker".into());
+        (0..=60).for_each(|at| roster.observe(&worker, SLOWEST, at * second));
+        assert!(roster.is_shunned(&worker, 60 * second) && !roster.is_shunned(&worker, 63 * second));
     }
 
     #[test]
