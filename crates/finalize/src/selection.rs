@@ -13,7 +13,7 @@ use itertools::{Itertools, izip};
 use crate::delta::Cell;
 use crate::formula::Formula;
 use crate::luck::{Confidence, comparisons, is_for_good};
-use crate::undecided::{Fate, Logic, OrderKey, Score, Undecided, cut, restated};
+use crate::undecided::{Fate, Logic, OrderKey, Score, Undecided, cut, restated, rivals, size_doubt};
 use crate::{Aggregate, Asked, Outline, View};
 
 #[derive(Clone, Debug)]
@@ -111,14 +111,20 @@ impl Selection {
             cut(&mut fates, &keys, finish.skip..end)?;
         }
         let in_play = fates.iter().positions(|it| *it != Fate::Out).map(|at| at as u32).collect_vec();
-        let deciding = match &asked.interest {
-            None => view.largest(&in_play, size, asked.largest.count())?,
+        let (deciding, rivals) = match &asked.interest {
+            None => {
+                let largest = view.largest(&in_play, size, asked.largest.count())?;
+                let doubt = size_doubt(estimator, view.groups.measures.len(), asked.confidence);
+                let rivals = rivals(&fates, &largest, size, doubt);
+                (largest, rivals)
+            }
             Some(interest) => {
                 let named = interest.among(view, &groups)?.groups;
-                in_play.into_iter().filter(|&at| named.binary_search(&groups[at as usize]).is_ok()).collect()
+                let is_named = |at: &u32| named.binary_search(&groups[*at as usize]).is_ok();
+                (in_play.into_iter().filter(is_named).collect(), Vec::new())
             }
         };
-        Ok(Undecided::among(&fates, &deciding, asked))
+        Ok(Undecided::among(&fates, &deciding, &rivals, asked))
     }
 }
 

@@ -8,11 +8,12 @@
 //! undecided, and holds up a stop at 1%. At 995 ± 9 it is still undecided, but is as close as was asked.
 
 use std::cmp::Ordering;
+use std::collections::HashSet;
 use std::ops::Range;
 
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, partition, take};
 use ballpark_error::Result;
-use ballpark_estimate::{Ends, Width};
+use ballpark_estimate::{Ends, Estimator, Width};
 use ballpark_sql::dialect::arithmetic;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr};
 use itertools::Itertools;
@@ -37,12 +38,15 @@ pub struct Undecided {
 impl Undecided {
     pub const NONE: Self = Self { groups: 0, error: Some(Width { stated: 0.0, measured: 0.0 }) };
 
-    /// `largest` are places in `fates`.
-    pub(crate) fn among(fates: &[Fate], largest: &[u32], asked: &Asked) -> Self {
-        let errors = largest.iter().map(|&at| fates[at as usize].error().unwrap_or(Self::NONE.error));
+    /// `largest` are places in `fates`, and so are their [`rivals`].
+    pub(crate) fn among(fates: &[Fate], largest: &[u32], rivals: &[u32], asked: &Asked) -> Self {
+        let error_of = |groups: &[u32]| {
+            let errors = groups.iter().map(|&at| fates[at as usize].error().unwrap_or(Self::NONE.error));
+            if groups.is_empty() { Self::NONE.error } else { asked.error_of(errors) }
+        };
         Self {
             groups: fates.iter().filter_map(|it| it.error()).count(),
-            error: if largest.is_empty() { Self::NONE.error } else { asked.error_of(errors) },
+            error: worse(error_of(largest), error_of(&[largest, rivals].concat())),
         }
     }
 
@@ -55,6 +59,31 @@ impl Undecided {
             )),
         }
     }
+}
+
+/// The other groups that are not ruled out, and may be as large as the last of the `largest`. Of 21 equal groups, luck decides
+/// which seems the smallest, and it must not be lost by that. `doubt` is a [`size_doubt`].
+pub(crate) fn rivals(fates: &[Fate], largest: &[u32], size: impl Fn(usize) -> f64, doubt: f64) -> Vec<u32> {
+    let Some(least) = largest.last().map(|&at| size(at as usize)) else { return Vec::new() };
+    let half_width = |size: f64| (doubt * size).sqrt();
+    let may_be_as_large = |at: &usize| size(*at) + half_width(size(*at)) >= least - half_width(least);
+    let largest: HashSet<_> = largest.iter().collect();
+    let in_play = fates.iter().positions(|it| *it != Fate::Out);
+    in_play.filter(may_be_as_large).map(|at| at as u32).filter(|at| !largest.contains(at)).collect()
+}
+
+/// The square of the half-width of a group's size, for each of its joined rows. It is about the same for all groups, and
+/// for sums of them, so it is pooled over a few.
+pub(crate) fn size_doubt(sample: &dyn Estimator, measures: usize, confidence: f64) -> f64 {
+    const POOLED: usize = 256;
+    let of_rows = Vec::from_iter((0..measures).map(|measure| f64::from(measure == 0)));
+    let (mut squares, mut rows) = (0.0, 0.0);
+    for group in (0..sample.groups()).step_by(sample.groups() / POOLED + 1) {
+        let size = sample.total(group, 0);
+        squares += sample.half_width(group, &of_rows, confidence).map_or(size, |half| half.measured).powi(2);
+        rows += size;
+    }
+    squares / f64::max(rows, 1.0)
 }
 
 /// Whether a group will pass.

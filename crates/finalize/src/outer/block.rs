@@ -11,6 +11,7 @@ use super::relation::{Key, Relation, Unseen};
 use crate::Aggregate;
 use crate::delta::{Evidence, Presence};
 use crate::formula::Node;
+use crate::undecided::size_doubt;
 use crate::{Found, Sampled};
 
 /// Its first columns are its `keys`.
@@ -53,20 +54,6 @@ pub fn relation(context: &Rc<Context>, found: &Found, keys: usize) -> Relation {
         relation.may_be_outranked = (0..sample.groups()).map(|group| sample.is_whole(group)).collect();
     }
     relation
-}
-
-/// The square of the half-width of a group's size, for each of its joined rows. It is about the same for all groups, and
-/// for sums of them, so it is pooled over a few.
-fn size_doubt(sample: &dyn Estimator, measures: usize, confidence: f64) -> f64 {
-    const POOLED: usize = 256;
-    let of_rows = Vec::from_iter((0..measures).map(|measure| f64::from(measure == 0)));
-    let (mut squares, mut rows) = (0.0, 0.0);
-    for group in (0..sample.groups()).step_by(sample.groups() / POOLED + 1) {
-        let size = sample.total(group, 0);
-        squares += sample.half_width(group, &of_rows, confidence).map_or(size, |half| half.measured).powi(2);
-        rows += size;
-    }
-    squares / f64::max(rows, 1.0)
 }
 
 /// `name` is that of this use of the block.

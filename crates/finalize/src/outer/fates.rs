@@ -20,7 +20,7 @@ use super::relation::{Relation, passed};
 use super::{Admitted, Context, Picking};
 use crate::delta::{Cell, Presence};
 use crate::luck::comparisons;
-use crate::undecided::{Fate, Logic, OrderKey, Score, Undecided, cut, restated};
+use crate::undecided::{Fate, Logic, OrderKey, Score, Undecided, cut, restated, rivals};
 use crate::{Asked, Found, worse};
 
 impl Context {
@@ -37,7 +37,10 @@ impl Context {
         (self.stop)()?;
         // It fails only if the rows are too many to be joined.
         let Ok(possible) = possible else { return Ok(Undecided { groups: 0, error: None }) };
-        Ok(Undecided::among(&possible.fates, &possible.largest(asked.largest.count())?, asked))
+        let (largest, doubt) =
+            (possible.largest(asked.largest.count())?, self.size_doubt.get().unwrap_or(0.0));
+        let rivals = rivals(&possible.fates, &largest, |row| possible.sizes[row], doubt);
+        Ok(Undecided::among(&possible.fates, &largest, &rivals, asked))
     }
 }
 
