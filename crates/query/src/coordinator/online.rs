@@ -54,6 +54,8 @@ pub(super) struct Online<'a> {
     /// For each input, the rows of its segments, and how many of those have been read.
     pub rows: Vec<u64>,
     read: Vec<u64>,
+    /// What `read` was at the last estimate.
+    read_when_estimated: Vec<u64>,
     pub priority: Priority,
     /// What is left of the processor time that its last turn was worth.
     credit: Duration,
@@ -99,6 +101,7 @@ impl<'a> Online<'a> {
             layouts: Layouts::default(),
             sources: Sources::new(),
             read: vec![0; rows.len()],
+            read_when_estimated: Vec::new(),
             ripple: None,
             priority: if bookmark.is_background { Priority::Background } else { run.urgent },
             credit: Duration::ZERO,
@@ -141,7 +144,12 @@ impl<'a> Online<'a> {
                     self.ripple.iter_mut().for_each(Ripple::advance);
                     self.count_round(Effort::default()).await?;
                 }
+                // To a client, bounds that narrow while no more is read look like bounds that narrow on missing data.
+                Step::Estimate if self.run.outer.is_none() && self.read == self.read_when_estimated => {
+                    self.rounds.found_no_rows()
+                }
                 Step::Estimate => {
+                    self.read_when_estimated.clone_from(&self.read);
                     let is_within = self.estimate().await?;
                     if is_within && self.run.request.until.is_some() {
                         return Ok(Ending::Stopped);

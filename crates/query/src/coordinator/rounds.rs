@@ -259,6 +259,13 @@ impl Rounds {
         is_settled
     }
 
+    /// In place of [`Rounds::estimated`], after a round that added no row, as one may that looks for a rare group. What it has shown
+    /// goes out with the least round of all rows.
+    pub fn found_no_rows(&mut self) {
+        self.wanted = Extent::even(self.sampling.stride(self.done.pairs).end);
+        (self.is_way_dear, self.is_estimated) = (false, true);
+    }
+
     /// Of the way to where it is wanted. A shuffle's own work on each row is too much for scattering to decide.
     fn scattering_costs_a_scan(&self) -> bool {
         let Self { question, sampling, done, wanted, costs, .. } = self;
