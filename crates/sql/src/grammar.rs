@@ -4,6 +4,7 @@
 use std::any::TypeId;
 
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 
 #[derive(Debug)]
@@ -36,6 +37,11 @@ impl Dialect for DuckDb {
 
     fn prec_value(&self, precedence: Precedence) -> u8 {
         PostgreSqlDialect {}.prec_value(precedence)
+    }
+
+    /// In `INSERT .. SELECT 1 ON CONFLICT`, the parser would take `ON` for the column's name.
+    fn is_column_alias(&self, word: &Keyword, parser: &mut Parser) -> bool {
+        *word != Keyword::ON && DuckDbDialect.is_column_alias(word, parser)
     }
 
     fn supports_nested_comments(&self) -> bool {

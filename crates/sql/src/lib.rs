@@ -58,6 +58,7 @@ mod shadowed;
 pub mod shorthand;
 mod sieves;
 mod simplify;
+mod sort_keys;
 mod stars;
 mod substitute;
 mod sweep;

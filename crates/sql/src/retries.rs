@@ -10,14 +10,17 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use crate::normalize;
 use crate::visit::{Turn, visit_own_expressions};
+use crate::{normalize, sort_keys};
 
 /// Whether it is worth keeping a copy of the statement for another try.
 pub fn may_help(statement: &mut Statement, snapshot: &Snapshot) -> bool {
     let mut columns = snapshot.tables.values().flat_map(|table| table.schema.fields());
     let mut may_help = columns.any(|it| it.name().contains(|it: char| it.is_ascii_uppercase()));
-    each_select(statement, |select, _| may_help |= select.projection.len() > 1 && has_star(select));
+    each_select(statement, |select, order| {
+        may_help |= select.projection.len() > 1 && has_star(select)
+            || order.is_some_and(|order| sort_keys::may_clash(select, order))
+    });
     may_help
 }
 
@@ -30,6 +33,11 @@ pub fn respell(statement: &mut Statement, error: &DataFusionError) -> bool {
         {
             let place = first.diagnostic().and_then(|it| it.span).map(|it| (it.start.line, it.start.column));
             give_capitals(statement, field, valid_fields, place).is_some()
+        }
+        DataFusionError::SchemaError(cause, _)
+            if let SchemaError::AmbiguousReference { field } = &**cause =>
+        {
+            field.relation.is_some() && sort_keys::select_apart(statement, &field.name)
         }
         DataFusionError::Plan(what) if let Some(rest) = what.strip_prefix(TWICE) => {
             rest.split_once("\" at position").is_some_and(|(column, _)| name_apart(statement, column))

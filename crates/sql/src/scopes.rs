@@ -151,7 +151,7 @@ pub fn aggregate_no_aliases(select: &Select, order: Option<&mut OrderBy>) {
     });
 }
 
-fn aliases_of(select: &Select) -> HashSet<String> {
+pub fn aliases_of(select: &Select) -> HashSet<String> {
     let aliases = select.projection.iter().filter_map(|item| match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(normalize(alias)),
         _ => None,
