@@ -42,8 +42,8 @@ export const saved = async () => (await request('GET', 'saved')).json();
 export const save = (name, query) =>
   request('PUT', `saved/${encodeURIComponent(name)}`, { body: JSON.stringify(query) });
 export const unsave = (name) => request('DELETE', `saved/${encodeURIComponent(name)}`);
-export async function upload(table, file, reading) {
-  const options = new URLSearchParams(Object.entries(reading).filter(([, value]) => value));
+export async function upload(table, file, flags) {
+  const options = new URLSearchParams(flags);
   return (await request('POST', `tables/${encodeURIComponent(table)}/upload?${options}`, { body: file })).json();
 }
 export const focus = (id, groups) =>

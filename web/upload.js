@@ -12,9 +12,19 @@ const nameFor = (file) =>
     // SQL would need quotes around such a name.
     .replace(/^(?=\p{N})/u, 't_');
 
+/** Names and values, of flags as a message spells them: `--totals skip --type Unit price=DOUBLE --null "n/a"`. */
+function flagsIn(text) {
+  const [before, ...flags] = ` ${text}`.split(/\s--(?=[a-z])/);
+  if (before.trim()) throw new Error('Write each flag as the message does, such as --totals skip.');
+  return flags.map((flag) => {
+    const [, name, value] = flag.trim().match(/^([^\s=]+)[\s=]*(.*)$/);
+    return [name, value.replace(/^(["'])(.*)\1$/, '$2')];
+  });
+}
+
 export function wireUpload(onUploaded) {
   const [dialog, form, outcome] = [byId('uploading'), byId('upload-form'), byId('upload-outcome')];
-  const { file, table, sheet, above, send } = form.elements;
+  const { file, table, sheet, above, flags, send } = form.elements;
   byId('upload').onclick = () => {
     form.reset();
     outcome.textContent = '';
@@ -27,7 +37,8 @@ export function wireUpload(onUploaded) {
     const name = `private.${table.value.trim().toLowerCase()}`;
     [send.disabled, outcome.textContent] = [true, 'Uploading…'];
     try {
-      const reading = { sheet: sheet.value.trim(), skip_lines: above.value };
+      const fields = Object.entries({ sheet: sheet.value.trim(), skip_lines: above.value });
+      const reading = [...fields.filter(([, value]) => value), ...flagsIn(flags.value)];
       const { rows, notes } = await api.upload(name, file.files[0], reading);
       outcome.textContent = visible([`${name} has ${count(rows, 'row')}.`, ...notes].join(' '));
       onUploaded();

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_error::{Code, Error, Result};
 use ballpark_storage::LogicalType;
+use clap::{Arg, Args, Command, FromArgMatches};
 use serde::{Deserialize, Serialize};
 
 use crate::reading::find;
@@ -203,6 +204,34 @@ pub enum MergedNumbers {
 }
 
 impl Options {
+    /// Of a file that a coordinator reads for a user. It takes the flags that settle a doubt about the file, each as its name and its value.
+    pub fn of_upload(flags: &[(String, String)]) -> Result<Self> {
+        const BESIDES_TEXT: [&str; 8] =
+            ["sheet", "merged-numbers", "type", "null", "skip", "header", "delimiter", "no-quotes"];
+        let blank = || Command::new("upload").no_binary_name(true).disable_help_flag(true);
+        let of_text = TextOptions::augment_args(blank());
+        let taken = Vec::from_iter(of_text.get_arguments().filter_map(Arg::get_long).chain(BESIDES_TEXT));
+        let refuse = |message: &str| Error::user(Code::BadRequest, message);
+        let mut words = Vec::new();
+        for (name, value) in flags {
+            let name = name.replace('_', "-");
+            if !taken.contains(&&*name) {
+                return Err(refuse(&format!("an upload takes no --{name}; use `ballpark load`")));
+            }
+            words.push(if name == "no-quotes" && value.is_empty() {
+                format!("--{name}")
+            } else {
+                format!("--{name}={value}")
+            });
+        }
+        let parsed = Self::augment_args(blank()).try_get_matches_from(words);
+        let options = parsed.and_then(|it| Self::from_arg_matches(&it)).map_err(|error| {
+            let text = error.to_string();
+            refuse(text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ").trim_end())
+        })?;
+        Ok(Self { is_upload: true, ..options })
+    }
+
     /// What to do about a column of the table that the source lacks.
     pub(crate) fn advice_on_a_missing_column(&self) -> &'static str {
         match self.upserts {

@@ -10,10 +10,9 @@ use axum::extract::{Path, Query, State};
 use ballpark_catalog::NO_TABLE;
 use ballpark_cluster::{LoadRequest, Rows};
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{Depth, File, Survey};
+use ballpark_lake::{Depth, File, Options, Survey};
 use ballpark_storage::with_local_times;
 use futures::{StreamExt, TryStreamExt};
-use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
@@ -27,26 +26,18 @@ const MOST_BYTES: usize = 32 << 20;
 /// The coordinator reads these files itself, beside its other work, so it reads one at a time.
 static TURN: Semaphore = Semaphore::const_new(1);
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Options {
-    sheet: Option<String>,
-    #[serde(default)]
-    skip_lines: Option<u16>,
-}
-
 pub async fn upload(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
     Path(name): Path<String>,
-    options: Result<Query<Options>, QueryRejection>,
+    flags: Result<Query<Vec<(String, String)>>, QueryRejection>,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     let table = gateway.stored_name(&name, &caller);
     let receiving = async {
-        let Query(Options { sheet, skip_lines }) =
-            options.map_err(|error| Error::user(Code::BadRequest, error.body_text()))?;
+        let Query(flags) = flags.map_err(|error| Error::user(Code::BadRequest, error.body_text()))?;
         gateway.require_loader(&caller, &table).await?;
+        let reading = Options::of_upload(&flags)?;
         let file = receive(body, &gateway.coordinator.dir).await?;
         if gateway.coordinator.catalog.known().has_relation(&table) {
             return Err(Error::user(
@@ -54,8 +45,6 @@ pub async fn upload(
                 format!("{name} already exists; drop it, or choose another name"),
             ));
         }
-        let mut reading = ballpark_lake::Options::default();
-        (reading.sheet, reading.text.skip_lines, reading.is_upload) = (sheet, skip_lines, true);
         Ok((file, reading))
     };
     let refused = |error: &Error| gateway.audit(&caller, "load", &table).refused(error);
