@@ -17,6 +17,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 from conftest import Cluster, address
+from playwright.sync_api import expect
 from test_bids import reader, workbook
 
 __all__ = ["reader"]
@@ -24,9 +25,9 @@ __all__ = ["reader"]
 MIB = 1 << 20
 
 
-def refusal(cluster: Cluster, file: bytes) -> str:
+def refusal(cluster: Cluster, file: bytes, flags: str = "") -> str:
     headers = {"Authorization": f"Bearer {cluster.tokens['reader']}"}
-    request = urllib.request.Request(f"{cluster.urls[0]}/v1/tables/private.refused/upload", file, headers)
+    request = urllib.request.Request(f"{cluster.urls[0]}/v1/tables/private.refused/upload?{flags}", file, headers)
     with pytest.raises(urllib.error.HTTPError) as raised:
         urllib.request.urlopen(request)
     return str(json.load(raised.value)["error"]["message"])
@@ -106,3 +107,46 @@ def test_an_uploaded_time_with_no_zone_is_local(cluster: Cluster, reader: ballpa
         db.execute("SET TIME ZONE 'Asia/Tokyo'")
         days = db.execute("SELECT local::DATE, instant::DATE FROM private.times").fetchall()
     assert days == [(datetime.date(2026, 1, 1), datetime.date(2026, 1, 2))]
+
+
+@pytest.mark.parametrize(
+    ("file", "flags", "rows"),
+    [
+        ("city,n\nKöln,1\n".encode("cp1252"), "--encoding windows-1252", [("Köln", 1)]),
+        (b"city,n\na,1\nb,2\nc,4\nTotal,7\n", "--totals skip", [("a", 1), ("b", 2), ("c", 4)]),
+        (
+            b"day,Unit price\n03/04/2026,5\n05/04/2026,ask\n",
+            "--dates dmy --type 'Unit price=DOUBLE' --null \"ask\"",
+            [(datetime.date(2026, 4, 3), 5.0), (datetime.date(2026, 4, 5), None)],
+        ),
+    ],
+    ids=["encoding", "totals", "several"],
+)
+def test_JB09_the_console_takes_the_flags_that_it_advises(page, cluster, tmp_path, file, flags, rows):
+    (tmp_path / "2026 Q1.csv").write_bytes(file)
+    page.get_by_text("Upload a private table").click()
+    page.get_by_label("File", exact=True).set_input_files(tmp_path / "2026 Q1.csv")
+    try:
+        for typed, outcome in [("", "--"), ("skip", "Write each flag"), (flags, "private.t_2026_q1 has")]:
+            page.get_by_label("Flags").fill(typed)
+            page.get_by_role("button", name="Upload", exact=True).click()
+            expect(page.locator("#upload-outcome")).to_contain_text(outcome)
+        with psycopg.connect(address(cluster, cluster.token), autocommit=True) as db:
+            assert db.execute("SELECT * FROM private.t_2026_q1 ORDER BY 1").fetchall() == rows
+    finally:
+        cluster.sql("DROP TABLE IF EXISTS private.t_2026_q1")
+
+
+@pytest.mark.parametrize(
+    ("flags", "message"),
+    [
+        ("where=true", "takes no --where"),
+        ("format=debezium", "takes no --format"),
+        ("help", "takes no --help"),
+        ("totals=perhaps", "perhaps"),
+        ("encoding=none", "none"),
+        ("skip_lines=-1", "-1"),
+    ],
+)
+def test_an_upload_refuses_other_flags_and_bad_values(cluster: Cluster, flags: str, message: str) -> None:
+    assert message in refusal(cluster, b"a,b\n1,2\n", flags)

@@ -123,7 +123,6 @@ def test_KG05_sync_does_not_take_back_the_corrections_of_a_keyed_copy(cluster, t
         raise StillOpen(found)
 
 
-@still_open("KG06: ON is read as the alias of the last column")
 def test_KG06_an_upsert_takes_a_select_with_no_from(cluster):
     cluster.sql("CREATE TABLE counts (id INT PRIMARY KEY, n INT)")
     cluster.sql("INSERT INTO counts SELECT 1, 1 AS n ON CONFLICT (id) DO NOTHING")

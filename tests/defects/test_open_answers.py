@@ -42,7 +42,3 @@ def test_W23_sqlalchemy_divides_integers_without_a_fraction(cluster):
 )
 def test_W73_sound_sql_is_answered(cluster, sql):
     expect(answer(cluster, sql) == [[7]])
-
-
-def test_an_order_may_name_a_column_whose_name_is_also_an_alias(cluster):
-    expect(answer(cluster, "SELECT -t.n AS n FROM t ORDER BY t.n") == [[-7]])

@@ -120,3 +120,18 @@ def test_every_client_tells_of_undecided_groups(cluster):
         connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
         connection.execute(sql).fetchall()
     assert undecided(" ".join(notices))
+
+
+@pytest.mark.parametrize("keys", ["ROLLUP (lane)", "lane"])
+def test_N10_a_group_that_seems_the_21st_by_luck_holds_up_the_stop(cluster, keys):
+    """The table has forty lanes of about one size. Lane 0 passes by 5%, but its first estimates are within 50%."""
+    wild = "1050 + (hash(i // 80) % 10001)::INT * (1 - 2 * (i // 40 % 2))"
+    price = f"CASE WHEN i % 40 = 0 THEN {wild} ELSE 1200 END"
+    table = f"forty_by_{keys[:4].lower()}"
+    cluster.load(table, f"SELECT i % 40 AS lane, {price} + i % 7 AS price FROM range(2000000) t(i)")
+    sql = f"SELECT lane, COUNT(*) FROM {table} GROUP BY {keys} HAVING AVG(price) > 1000"
+    exact = keys_of(cluster.last(sql))
+    assert 0 in exact
+    assert_runs_cover(
+        lambda seeds: [keys_of(cluster.last(sql, until=0.05, max_step=0.05, seed=it)) == exact for it in seeds], RUNS
+    )

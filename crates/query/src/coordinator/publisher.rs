@@ -475,6 +475,8 @@ impl Feed {
                     }
                     news = self.updates.recv(), if !is_waiting => match news {
                         Ok(update) if !update.state.is_final() && !Arc::ptr_eq(&update.answer, &last.answer) => {
+                            // This may take long, and nothing that does may come between the clearance and the client.
+                            self.in_focus(&update.answer).await;
                             waiting = Some((update, self.clearance().boxed()));
                             continue;
                         }
