@@ -13,8 +13,10 @@ read nothing for a while was sent its whole backlog of rounds in an outage too.
 
 **Cost.** A client that is behind misses the rounds before the last, if a partition has gone out of reach since.
 
-**What is left.** A pause can still fall in the microseconds between that look and the write to the socket. No check can rule that out, since a process cannot look and write in one step, and to the client
+**What is left (W56).** A pause can still fall in the moment between that look and the write to the socket. No check can rule that out, since a process cannot look and write in one step, and to the client
 it is the same as a line that the network has delayed. `test_a_coordinator_that_wakes_*` in tests/defects/test_remnants.py may therefore still fail.
+A second look only moves that moment, and a line that is in the kernel's buffer cannot be taken back. Such a line was made before the outage, from every partition, so its bounds rest on no missing data.
+In 20 more pauses beside eight queries, none came. One longer wait lay after the look, while an answer was made again for a focus that had changed. That now comes before it, and has no test of its own.
 
 **Who tried to break it.** A tester who did not write it had clients of a plain and of a nested query read late, while a worker with the only copies was paused or killed, with
 and without a pause of the coordinator. In 12 such outages nothing narrowed, no line was over 0.6 s after the last, and each answer was DuckDB's.

@@ -29,3 +29,7 @@ even outside a notebook, since it cannot know whether an update will be drawn. A
 
 A data frame or a file holds plain numbers, which are the same whether or not somebody later picks among them. For the greatest of `m` equal groups to hold 95% of the time, each interval may
 lie above its truth only about once in `20 m` times. So the only fix is to make every interval about twice as wide, for all who pick nothing too.
+
+Exact normal intervals show the same, so it is no fault of the sampler. In 20,000 draws of `m` equal groups, each group's interval held 95.0% of the time. The greatest one's held 61% for 20 groups, and never for 1,000.
+For that to be 95%, all must be 1.4 and 2.0 times as wide, which takes two and four times the rows. Nor would that be enough: a reader may pick among the rows of several answers, so no width fits every `m`.
+The promise is of each row's interval over repeated runs, and that holds.

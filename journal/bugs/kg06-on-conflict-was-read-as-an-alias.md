@@ -1,4 +1,4 @@
-# KG06: `ON CONFLICT` after a `SELECT` with no `FROM` is refused
+# KG06: `ON CONFLICT` after a `SELECT` with no `FROM` was refused
 
 **Found by.** A model tester of the core, whose load script wrote it.
 
@@ -6,8 +6,8 @@
 
 **Promise.** An `INSERT` takes a query and `ON CONFLICT` (docs/keys.md).
 
-**Cause.** By the error's position, the parser takes `ON` for the last column's alias.
+**Cause.** The parser takes `ON` for the last column's alias.
 
-**Fix.** Open.
+**Fix.** The second grammar, which reads what PostgreSQL's refuses, takes no `ON` for an alias. It has no `E'..'` texts, so a statement with one still needs the alias. It costs nothing.
 
-**Test.** `KG06` in tests/defects/test_core_under_strain.py.
+**Test.** `KG06` in tests/defects/test_core_under_strain.py and test_sound_requests.py.

@@ -24,6 +24,10 @@ Found by model testers of the clients and of SQL. Unless another is named, the t
 **No fix on the server.** W23: SQLAlchemy sends `a // b` as `a / b`, and `Float` as `FLOAT`. Ibis's backend for PostgreSQL sends `desc` with `nulls_first` as a bare `DESC`. Each text has DuckDB's meaning here when an analyst writes it,
 and the same driver carries both.
 
+That was checked with a proxy that recorded all that SQLAlchemy 2.1 sent. One connection ran `select((t.c.a // t.c.b).label("q"))`, and another of the same engine ran the text `SELECT t.a / t.b AS q FROM t`, with a line break before `FROM`.
+From the startup message to the close, **their bytes were the same**. The first wants 3 of 7 and 2, and [the manual](../../docs/sql.md) promises the second 3.5. So whatever a server answers is wrong for one, and to refuse fails the second.
+SQLAlchemy's first queries do not help: only an engine's first connection sends them, and that carries texts too. Ibis 12 likewise spells `desc("a", nulls_first=True)` as `ORDER BY "t0"."a" DESC`. Only a client can mend either, as `ballpark.ibis` does.
+
 Nor for ADBC's Flight driver without `autocommit=True`. It warns that it cannot turn that off, and its `rollback()` then sends nothing. Were transactions offered, programs that never commit would lose their changes.
 
 **Left.** asyncpg is told a column's type before it sends a value, so `SELECT n * $1` of an integer cannot hold the product with 1.5. It fails, where PostgreSQL would cut the 1.5 down.
