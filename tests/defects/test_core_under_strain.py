@@ -1,11 +1,13 @@
-"""A catalog that is full, and what the fixes of totals and of a first `sync` left."""
+"""A catalog or a disk that is full, and what the fixes of totals and of a first `sync` left."""
 
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import Refused, eventually
+from harness import Cluster, Refused, eventually
+from test_full_catalog import alone, fill, small_disk
 from test_remnants import StillOpen
 
 
@@ -62,7 +64,6 @@ def test_KG01_a_coordinator_that_restarts_beside_a_full_catalog_answers_queries(
         raise StillOpen(found)
 
 
-@still_open("KG02: a plan with estimates sums each use of a total apart")
 def test_KG02_a_total_of_floats_equals_itself_in_a_query_with_estimates(cluster):
     floats = "(hash(i) % 1000003) / 7.3 * pow(10, i % 7)"
     cluster.load("events", f"SELECT i AS id, {floats} AS f FROM range(300000) r(i)", "--shard-key id")
@@ -129,3 +130,32 @@ def test_KG06_an_upsert_takes_a_select_with_no_from(cluster):
     found = outcome(cluster, "INSERT INTO counts SELECT 2, 1 ON CONFLICT (id) DO NOTHING")
     if found != [["inserted 1 row"]]:
         raise StillOpen(found)
+
+
+def stop_a_coordinator_whose_disk_is_full(folder):
+    disk = small_disk(Path(folder) / "cluster/data/coordinator-0")
+    cluster = Cluster(folder, "--workers 2 --coordinators 2 --partitions 1")
+
+    def rows_after_a_stop(word):
+        for n in range(20):
+            cluster.sql(f"SELECT {n} AS {word}, '{'x' * 2000}' AS padding")
+        cluster.manage("stop", "coordinator-0")
+        (disk / "filler").unlink(missing_ok=True)
+        cluster.start("coordinator-0")
+
+        def whole_answer():
+            end = cluster.last(f"SELECT COUNT(*) FROM query_history WHERE statement LIKE '%{word}%padding'")
+            return not end.get("notice") and end["rows"]
+
+        eventually(lambda: outcome(cluster, "SELECT 1") == [[1]])
+        return eventually(whole_answer)[0][0]
+
+    assert rows_after_a_stop("roomy") == 20
+    fill(disk)
+    (Path(folder) / "rows").write_text(str(rows_after_a_stop("cramped")))
+
+
+def test_KG07_the_history_of_queries_outlasts_the_stop_of_a_coordinator_whose_disk_is_full(tmp_path):
+    alone(stop_a_coordinator_whose_disk_is_full, tmp_path)
+    if (rows := (tmp_path / "rows").read_text()) != "20":
+        raise StillOpen(rows)

@@ -155,7 +155,7 @@ struct Done {
     missing: Vec<u32>,
     /// The holders that a merging node has found slow or silent. Its parent cannot see that for itself.
     ailing: Vec<Address>,
-    /// Those that have side files to make.
+    /// Those that have background work left.
     wishing: Vec<Address>,
     effort: Effort,
     costs: Costs,
