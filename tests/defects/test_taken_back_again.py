@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import eventually
+from harness import Refused, eventually
 from test_upkeep_and_restores import comes_about, files_of, lose_disks, table_status, zones_of
 
 DAYS = "SELECT range AS id, DATE '2026-01-01' + range::INTEGER AS day FROM range(28)"
@@ -50,13 +50,11 @@ def test_a_dead_worker_leaves_once_its_rows_are_given_up(up):
     eventually(lambda: cluster.run("lost", "give-up", "t", check=False).returncode == 0)
 
     eventually(lambda: has_left(holders[0]), seconds=30)
-    assert cluster.failure(f"SELECT SUM(id) FROM t AT (VERSION => {version})")["code"] == "not_found"
+    with pytest.raises(Refused, match='"code":"not_found"'):
+        cluster.sql(f"SELECT SUM(id) FROM t AT (VERSION => {version})")
 
 
-@pytest.mark.parametrize(
-    "merges",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="KD03: compaction goes on once a zone is away"))],
-)
+@pytest.mark.parametrize("merges", [False, True])
 def test_rows_that_were_in_both_zones_outlive_either_after_a_long_outage(up, merges):
     """Only the rows of the load that was made during the outage may be lost."""
     cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed --coordinator-flag=--away-seconds=1")

@@ -182,6 +182,15 @@ impl Delta {
         })
     }
 
+    /// Given the segments of the later state that need such a file, leaves those of the earlier state that do.
+    pub fn trace_need(&self, needy: &mut HashSet<SegmentId>, is_such: impl Fn(SegmentId) -> bool) {
+        for (&id, was) in &self.segments {
+            let needs =
+                |mask: &MaskFiles| is_such(id) || mask.files().iter().any(|(it, _)| is_such(it.info.id));
+            _ = if was.mask().is_some_and(needs) { needy.insert(id) } else { needy.remove(&id) };
+        }
+    }
+
     /// A mask file that several deltas list is counted in each.
     pub fn cost(&self) -> Cost {
         let weight = |was: &Was| {

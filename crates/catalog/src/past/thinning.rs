@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
+use ballpark_storage::SegmentId;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +99,20 @@ impl Snapshot {
         };
         for (&id, timeline) in &self.past.timelines {
             timeline.earlier.iter().take_while(|it| is_old(it)).for_each(|it| forgetting.add(id, it));
+        }
+        forgetting
+    }
+
+    /// A table's earlier versions that cannot be read without some files, none of which the table itself lists.
+    pub fn versions_that_need(&self, table_id: u64, is_lost: impl Fn(SegmentId) -> bool) -> Forgetting {
+        let (mut forgetting, mut needy) = (Forgetting::default(), HashSet::new());
+        // Deleted keys go only with the versions of their table.
+        let timeline = self.past.of(table_id).filter(|it| tombstones_owner(&it.name).is_none());
+        for earlier in timeline.iter().flat_map(|it| it.earlier.iter().rev()) {
+            earlier.delta.trace_need(&mut needy, &is_lost);
+            if !needy.is_empty() {
+                forgetting.add(table_id, earlier);
+            }
         }
         forgetting
     }

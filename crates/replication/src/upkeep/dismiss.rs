@@ -6,7 +6,8 @@
 //! and earlier versions.
 //!
 //! One that is silent may only be paused or cut off, so it is taken to have all that it last had. Once it is away, it waits only
-//! for those copies. In the end it is taken to be gone for good, as its operator has said, with the versions that only it had.
+//! for those copies, and in the end only for a first one. So it never leaves with the last copy of a version. That must expire
+//! first, or be [given up](super::lost).
 
 use ballpark_catalog::{Change, History, Worker};
 use ballpark_error::Result;
@@ -18,7 +19,7 @@ use super::repair::View;
 use super::{InUse, Steward};
 use crate::copies::Fleet;
 
-/// So many times as long as makes it away: by default, a quarter of an hour.
+/// After so many times as long as makes it away, which is by default a quarter of an hour, one copy elsewhere is enough.
 const GONE_AFTER: u32 = 15;
 
 impl<F: Fleet> Steward<'_, F> {
@@ -60,9 +61,11 @@ impl<F: Fleet> Steward<'_, F> {
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         let are_few = |holders: &[&String]| !view.are_enough(&staying(holders, snapshot));
         let is_gone = seen.is_away(self.fleet.now(), self.options.away_after.saturating_mul(GONE_AFTER));
-        let awaited = history.kept_files().filter(|file| !is_gone || history.contains(&file.stored.info.id));
-        let mut its = awaited.filter(|file| seen.may_have(&worker.name, file));
-        let is_needed = its.any(|file| are_few(&survey.holders_of(&file, &spares)));
+        let is_needed = history.kept_files().filter(|file| seen.may_have(&worker.name, file)).any(|file| {
+            let holders = survey.holders_of(&file, &spares);
+            let is_one_enough = is_gone && !history.contains(&file.stored.info.id);
+            if is_one_enough { holders.is_empty() } else { are_few(&holders) }
+        });
         let scarce = seen.unlisted.keys().filter(|id| are_few(spares.get(id).map_or(&[], Vec::as_slice)));
         (!is_needed).then(|| scarce.copied().collect())
     }

@@ -92,6 +92,8 @@ pub struct Remains {
 pub struct Damage {
     pub snapshot: Arc<Snapshot>,
     lost: HashSet<SegmentId>,
+    /// Those that only earlier versions need, if every worker that did not answer has been retired.
+    lost_earlier: HashSet<SegmentId>,
     /// The workers that did not answer.
     silent: BTreeSet<String>,
     /// By file, the workers whose disks refuse to give it. Such a fault may pass.
@@ -178,8 +180,8 @@ impl Damage {
         Error::user(Code::LostDeletions, message)
     }
 
-    /// Makes the table what is left of it, for good. Every silent holder of a lost file must have been retired, which is
-    /// how an admin says that it will not return.
+    /// Makes the table what is left of it, for good, and forgets its earlier versions that cannot be read. Every silent holder
+    /// of a lost file must have been retired, which is how an admin says that it will not return.
     pub async fn give_up<F: Future<Output = Result<()>>>(
         &self,
         replication: &Replication,
@@ -194,6 +196,7 @@ impl Damage {
         let expected = self.of(table).map(|stored| stored.version()).collect_vec();
         let dropped = expected.iter().map(|version| version.id).collect_vec();
         if dropped.is_empty() {
+            self.forget_lost_versions(replication, table).await?;
             return replication.witness_nothing().await.map(|()| shortfall);
         }
 
@@ -224,7 +227,19 @@ impl Damage {
         let version = delivery.commit_by(replication.catalog.commit_if(change, has_no_new_keys)).await?;
         tracing::warn!(table = table.name, version, "an admin has given up: {shortfall}");
         replication.witness_load(version).await.map_err(|error| error.during(shortfall))?;
+        self.forget_lost_versions(replication, table).await.map_err(|error| error.during(shortfall))?;
         Ok(shortfall)
+    }
+
+    /// Until then, a retired worker that may have their files stays in the cluster.
+    async fn forget_lost_versions(&self, replication: &Replication, table: &Table) -> Result<()> {
+        let is_lost = |id| self.lost.contains(&id) || self.lost_earlier.contains(&id);
+        let forgetting = replication.catalog.known().versions_that_need(table.id, is_lost);
+        if !forgetting.is_empty() {
+            tracing::warn!(table = table.name, versions = forgetting.len(), "an admin has given up versions");
+            replication.catalog.commit(Change::ForgetVersions(forgetting)).await?;
+        }
+        Ok(())
     }
 
     fn require_none_unsaved(&self, table: &Table) -> Result<()> {
@@ -272,7 +287,14 @@ impl<F: Fleet> Steward<'_, F> {
         let survey = self.survey.lock();
         let unreadable =
             survey.workers.iter().flat_map(|(name, it)| it.unreadable.iter().map(|&id| (id, name.clone())));
-        Ok(Damage { snapshot, lost, silent, unreadable: unreadable.into_group_map(), unsaved })
+        let (unreadable, spares) = (unreadable.into_group_map(), survey.spares());
+        let may_any_return =
+            silent.iter().any(|name| snapshot.workers.get(name).is_some_and(|it| !it.retiring));
+        let mut earlier = if may_any_return { HashMap::new() } else { snapshot.past.files() };
+        earlier
+            .retain(|id, file| survey.holders_of(file, &spares).is_empty() && !unreadable.contains_key(id));
+        let lost_earlier = earlier.into_keys().collect();
+        Ok(Damage { snapshot, lost, lost_earlier, silent, unreadable, unsaved })
     }
 
     /// The files that no listed holder can send, who else has one of those, and who is silent.
