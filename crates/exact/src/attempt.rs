@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_plan::ExactPlan;
 use ballpark_sql::{Moved, fully_reduced, may_be_swept, may_drop_pairs, swept};
 use ballpark_transport::Peers;
@@ -66,14 +66,8 @@ pub enum Joins {
     AsTheyAre,
 }
 
-pub enum Outcome {
-    Answer(RecordBatch),
-    /// Two members that the coordinator can reach, but not the one the other.
-    Estranged([String; 2]),
-}
-
 impl Attempt<'_> {
-    pub async fn run(&self, allowance: Allowance) -> Result<Outcome> {
+    pub async fn run(&self, allowance: Allowance) -> Result<RecordBatch> {
         let (Shared { asker, peers, plan, .. }, was_crowded) = (self.query, self.was_crowded);
         let (Asker { query, user, since }, row_bytes) = (*asker, plan.row_bytes);
         let host = Host {
@@ -89,7 +83,7 @@ impl Attempt<'_> {
         let sandbox = Sandbox::open(allowance.in_manner(self.manner), *asker, was_crowded).await?;
         let host_on = async |member: &String| {
             let unheard = peers.run(member, &host).await?;
-            Ok(Outcome::Estranged([member.clone(), unheard]))
+            Err(Error::transient(Code::Unreachable, format!("the worker at {member} cannot reach {unheard}")))
         };
         let members = Members {
             attempt: host.attempt,
@@ -100,7 +94,7 @@ impl Attempt<'_> {
         };
         let answer = async {
             match self.answer(&members, &sandbox).await {
-                Ok(rows) => Ok(Outcome::Answer(rows)),
+                Ok(rows) => Ok(rows),
                 Err(error) => Err(members.explain(error).await),
             }
         };

@@ -19,10 +19,13 @@
 //! coordinator alone, which is slow but outlives any worker, since each read goes to whichever holder answers. The
 //! first answer counts.
 //!
+//! Workers that cannot reach each other are left out (`cuts`), until they can again. If the rest cannot do the query, it waits.
+//!
 //! An input's fraction is the share of its rows that have been read at least once, by any attempt.
 
 mod answer;
 mod attempt;
+mod cuts;
 mod local;
 mod mapped;
 mod members;

@@ -1,6 +1,7 @@
 //! One exact query, from the coordinator's side: it waits its turn, and makes attempts until one gives the answer.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +17,8 @@ use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::attempt::{Attempt, Joins, Outcome, Shared};
+use crate::attempt::{Attempt, Joins, Shared};
+use crate::cuts::{ends_of_cuts, until_healed};
 use crate::node::{
     Allowance, Asker, Capacity, ExactLimits, MAX_HOSTED, Resources, Turns, VERDICTS, too_large_to_spill,
 };
@@ -37,9 +39,14 @@ const LOSSES_BEFORE_ALONE: u32 = 2;
 /// After each so many attempts that failed though their members answer, the next has half of them.
 const SETBACKS_BEFORE_FEWER: u32 = 3;
 
+/// The errors that more members may mend.
+const LACK_OF_ROOM: [Code; 2] = [Code::OutOfMemory, Code::TooLargeToSpill];
+
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A cache may have a segment that no holder keeps. But an attempt takes a turn, and is slow to find that none has.
 const TRY_CACHES_EVERY: Duration = Duration::from_secs(300);
+/// A cut that stops a query may shift so that it no longer does. But an attempt takes a turn.
+const TRY_IN_A_CUT_EVERY: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// A query is taken for the cause of a shortage once that was likely so many times more often than not.
 const LIKELY_ENOUGH: u32 = 3;
@@ -166,8 +173,7 @@ impl Query<'_> {
             if let Some(turns) = turns.filter(|_| !held_up && turn.is_none()) {
                 turn = Some(turns.take(asker).await);
             }
-            let is_suspect =
-                |worker: &String| tactics.estranged.contains(worker) || self.cluster.is_suspect(worker);
+            let is_suspect = |worker: &String| tactics.leaves_out(worker) || self.cluster.is_suspect(worker);
             let pieces =
                 Arc::new(Pieces::locate(plan, self.cluster, is_suspect).in_parts_of(self.enough_rows));
             if !lost.is_empty() {
@@ -175,16 +181,25 @@ impl Query<'_> {
             }
             held_up = !pieces.unreachable(&HashSet::new()).is_empty()
                 || !lost.is_empty() && tried.elapsed() < TRY_CACHES_EVERY;
-            let unreachable = pieces.unreachable(&lost);
+            let is_in_a_cut = !tactics.cut.ends.is_empty();
+            let unreachable =
+                if is_in_a_cut && !held_up { pieces.partitions() } else { pieces.unreachable(&lost) };
             self.progress.send_modify(|progress| progress.unreachable = unreachable);
+            let (holders, looks) = (pieces.all_holders(), tactics.cut.looks_for_healing());
             if held_up {
                 // Waiting out an outage must not hold up queries of other tables.
                 turn = None;
+            } else if std::mem::take(&mut tactics.cut.stops_the_query) {
+                turn = None;
+                if timeout(TRY_IN_A_CUT_EVERY, until_healed(peers, &holders, looks)).await.is_ok() {
+                    tactics.heal();
+                }
+                continue;
             } else if turns.is_some() && turn.is_none() {
                 continue;
             } else {
                 let mut members = pieces.members(tactics.members);
-                members.retain(|member| !tactics.estranged.contains(member));
+                members.retain(|member| !tactics.leaves_out(member));
                 let (query, manner, is_first) = (&self.shared, tactics.manner, std::mem::take(&mut is_first));
                 let (pieces_now, was_crowded) = (pieces.clone(), tactics.crowding.is_felt());
                 let attempt = Attempt {
@@ -197,14 +212,19 @@ impl Query<'_> {
                     was_crowded,
                 };
                 let mut trusted = pieces.holders();
-                trusted.retain(|holder| !tactics.estranged.contains(*holder));
+                trusted.retain(|holder| !tactics.unfit.contains(*holder));
                 let outcome = tokio::select! {
                     biased;
                     outcome = attempt.run(self.lane.allowance.clone()) => outcome,
                     stuck = self.until_disks_stick(trusted.into_iter().cloned().collect()) => {
-                        tactics.estranged.extend(stuck?);
+                        tactics.unfit.extend(stuck?);
                         continue;
                     }
+                    () = until_healed(peers, &holders, looks), if is_in_a_cut => {
+                        tactics.heal();
+                        continue;
+                    }
+                    never = self.report_that_it_reads(), if is_in_a_cut => match never {},
                 };
                 // A node that cannot spill runs out of memory instead.
                 if outcome
@@ -213,17 +233,13 @@ impl Query<'_> {
                 {
                     let failed = self.with_bad_disks(&members, |_| true).await;
                     if !failed.is_empty() {
-                        tactics.estranged.extend(failed);
+                        tactics.unfit.extend(failed);
                         continue;
                     }
                     self.cluster.disk_fault_of(None).await.map_or(Ok(()), Err)?;
                 }
                 match outcome {
-                    Ok(Outcome::Answer(rows)) => return Ok(rows),
-                    Ok(Outcome::Estranged(pair)) => {
-                        tracing::info!(?pair, "two members of an exact attempt cannot reach each other");
-                        tactics.estranged.extend(pair);
-                    }
+                    Ok(rows) => return Ok(rows),
                     Err(error) => {
                         let (code, of) = (error.code, members.len());
                         tracing::info!(%error, %code, members = of, "an exact attempt failed");
@@ -246,6 +262,16 @@ impl Query<'_> {
                         }
                         if members.iter().any(|member| peers.is_silent(member)) {
                             self.members_lost.add_permits(1);
+                        } else if [Code::Unreachable, Code::NoCopy].contains(&code)
+                            && !held_up
+                            && let ends = ends_of_cuts(peers, &holders).await
+                            && !ends.is_empty()
+                        {
+                            tracing::info!(
+                                workers = ends.len(),
+                                "an exact query has met a cut between workers"
+                            );
+                            tactics.bear_cut(ends, members.len());
                         } else {
                             let capacities = self.capacities(&members, &error).await;
                             tactics.learn(error, members.len(), &capacities)?;
@@ -261,6 +287,16 @@ impl Query<'_> {
                 return Err(error);
             }
         }
+    }
+
+    /// A query that has met a cut says that it waits, until an attempt gets further or there is nothing left to read.
+    async fn report_that_it_reads(&self) -> Infallible {
+        let mut news = self.progress.subscribe();
+        let before = news.borrow().fractions.clone();
+        let has_read_all = !before.is_empty() && before.iter().all(|&fraction| fraction >= 1.0);
+        _ = news.wait_for(|now| has_read_all || now.fractions != before).await.map(drop);
+        self.progress.send_modify(|progress| progress.unreachable.clear());
+        std::future::pending().await
     }
 
     /// Returns those of the workers whose disks have stopped answering, once there are any. Fails if the coordinator's has.
@@ -387,14 +423,33 @@ impl Crowding {
     }
 }
 
+/// How a query has fared with workers that cannot reach each other.
+#[derive(Default)]
+struct Cut {
+    /// Of every broken link that it has met since the last healing.
+    ends: BTreeSet<String>,
+    /// Nothing is left to try while it lasts.
+    stops_the_query: bool,
+    healings: u32,
+}
+
+impl Cut {
+    /// Going back to all the workers throws an attempt away. So links that come and go must stay whole for ever longer.
+    fn looks_for_healing(&self) -> u32 {
+        1 << self.healings.min(10)
+    }
+}
+
 /// How the next attempt is made.
 struct Tactics {
     /// At most. With none, the coordinator runs the whole plan on rows that it asks of their holders.
     members: usize,
-    /// How many it began with, until it has once gone back to that.
-    members_at_first: Option<usize>,
-    /// Workers that could not reach another member, or be reached by one, and those with too little memory or a bad disk.
-    estranged: HashSet<String>,
+    members_at_first: usize,
+    /// Whether it has gone back to that many for want of memory or disk.
+    has_gone_back: bool,
+    /// Workers with too little memory or a bad disk.
+    unfit: HashSet<String>,
+    cut: Cut,
     manner: Manner,
     joins: Joins,
     setbacks: u32,
@@ -406,8 +461,10 @@ impl Tactics {
     fn new(members: usize) -> Self {
         Self {
             members,
-            members_at_first: Some(members),
-            estranged: HashSet::new(),
+            members_at_first: members,
+            has_gone_back: false,
+            unfit: HashSet::new(),
+            cut: Cut::default(),
             manner: Manner::Quick,
             joins: Joins::Watched,
             setbacks: 0,
@@ -416,8 +473,42 @@ impl Tactics {
         }
     }
 
+    fn leaves_out(&self, worker: &String) -> bool {
+        self.unfit.contains(worker) || self.cut.ends.contains(worker)
+    }
+
+    /// Adapts to an attempt that failed while these workers could not reach each other. It does without them, and then
+    /// without any member, and then waits.
+    fn bear_cut(&mut self, ends: BTreeSet<String>, members: usize) {
+        if members == 0 {
+            self.cut.stops_the_query = true;
+        } else if ends.is_subset(&self.cut.ends) {
+            self.members = 0;
+        }
+        self.cut.ends.extend(ends);
+    }
+
+    /// Takes back all that it has given up for a cut, or for want of the workers that it left out.
+    fn heal(&mut self) {
+        tracing::info!("a cut has healed, so an exact query goes back to all its workers");
+        let (cut, unfit) =
+            (Cut { healings: self.cut.healings + 1, ..Cut::default() }, std::mem::take(&mut self.unfit));
+        *self = Self { cut, unfit, joins: self.joins, ..Self::new(self.members_at_first) };
+    }
+
     /// Adapts to an attempt that failed though all its `members` still answer, or gives up.
     fn learn(&mut self, error: Error, members: usize, capacities: &Capacities) -> Result<()> {
+        let is_short_handed = !self.cut.ends.is_empty() && self.members_at_first > 0;
+        match self.adapt(error, members, capacities) {
+            Err(error) if is_short_handed && LACK_OF_ROOM.contains(&error.code) => {
+                self.cut.stops_the_query = true;
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn adapt(&mut self, error: Error, members: usize, capacities: &Capacities) -> Result<()> {
         if self.pass_over_smaller(capacities, 0.5) {
             return Ok(());
         }
@@ -457,11 +548,11 @@ impl Tactics {
             }
             // What made it do with fewer members may have passed.
             Kind::User
-                if error.code == Code::OutOfMemory
+                if LACK_OF_ROOM.contains(&error.code)
                     && self.setbacks >= SETBACKS_BEFORE_FEWER
-                    && let Some(members) = self.members_at_first.take() =>
+                    && !self.has_gone_back =>
             {
-                self.members = members;
+                (self.members, self.has_gone_back) = (self.members_at_first, true);
             }
             Kind::User if self.pass_over_smaller(capacities, 0.8) => {}
             // It may be only one member's disk that is nearly full.
@@ -481,8 +572,7 @@ impl Tactics {
                     || [Code::OutOfMemory, Code::TooLarge, Code::TooLargeToSpill].contains(&error.code)) =>
             {
                 tracing::warn!(%error, "a reduced plan failed, so its joins will run as they are");
-                (self.joins, self.members) =
-                    (Joins::AsTheyAre, self.members_at_first.unwrap_or(self.members));
+                (self.joins, self.members) = (Joins::AsTheyAre, self.members_at_first);
             }
             // It may have computed a key of a row that the query drops before that.
             Kind::User if self.joins == Joins::Reduced(Moved::All) => {
@@ -498,9 +588,9 @@ impl Tactics {
         let size = |it: &Resources| if capacities.lacks_disk { it.disk } else { it.memory };
         let largest = capacities.members.iter().map(|(_, it)| size(it)).max().unwrap_or(0);
         let smaller = capacities.members.iter().filter(|(_, it)| (size(it) as f64) < share * largest as f64);
-        let before = self.estranged.len();
-        self.estranged.extend(smaller.map(|(member, _)| member.clone()));
-        self.estranged.len() > before
+        let before = self.unfit.len();
+        self.unfit.extend(smaller.map(|(member, _)| member.clone()));
+        self.unfit.len() > before
     }
 }
 
@@ -525,6 +615,21 @@ mod tests {
                 .unwrap();
         }
         assert_eq!(tactics.members, 0);
+    }
+
+    #[test]
+    fn a_cut_costs_its_ends_and_then_all_members_and_then_time_but_nothing_once_it_has_healed() {
+        let (mut tactics, ends) = (tactics(), BTreeSet::from(["a", "b"].map(String::from)));
+        tactics.bear_cut(ends.clone(), 16);
+        assert!(tactics.members == 16 && ends.iter().all(|end| tactics.leaves_out(end)));
+        tactics.bear_cut(ends.clone(), 14);
+        assert!(tactics.members == 0 && !tactics.cut.stops_the_query);
+        tactics.learn(too_large_to_spill(), 0, &Capacities::default()).unwrap();
+        assert!(tactics.cut.stops_the_query);
+
+        tactics.heal();
+        assert!(tactics.members == 16 && !ends.iter().any(|end| tactics.leaves_out(end)));
+        assert_eq!(tactics.learn(too_large_to_spill(), 0, &Capacities::default()), Err(too_large_to_spill()));
     }
 
     #[test]

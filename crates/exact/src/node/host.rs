@@ -22,6 +22,7 @@ use super::allowance::{Allowance, ExactLimits, Resources};
 use super::sandbox::{Presence, Sandbox};
 use super::turns::{Asker, Turn, Turns};
 use crate::Holder;
+use crate::cuts::ListSilent;
 use crate::physical::{Checkpoint, Checkpoints, Manner, Setting};
 use crate::scan::{Read, Reader};
 
@@ -155,7 +156,7 @@ impl Hosted {
 }
 
 pub fn routes(router: Router, node: Arc<dyn Holder>) -> Router {
-    let [hosts, reports, lists, sizes, reads, stages] = std::array::from_fn(|_| node.clone());
+    let [hosts, reports, lists, sizes, links, reads, stages] = std::array::from_fn(|_| node.clone());
     router
         .task(move |task: Host, _| host(hosts.clone(), task))
         .call(move |call: Report| std::future::ready(reports.hosted().report(call.attempt)))
@@ -163,6 +164,7 @@ pub fn routes(router: Router, node: Arc<dyn Holder>) -> Router {
             std::future::ready(Ok(lists.hosted().list_checkpoints(call.attempt)))
         })
         .call(move |Capacity| sizes.hosted().allowance.clone().resources())
+        .call(move |ListSilent| std::future::ready(Ok(links.peers().silent())))
         .task(move |read: Read, _| read.answer(reads.clone()))
         .stages(move |attempt| stages.hosted().stage_host(attempt))
 }
@@ -198,9 +200,10 @@ async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
             tokio::task::spawn_blocking(move || drop(worker));
             return std::future::pending().await;
         }
-        let others = sources.lock().clone().into_iter().filter(|source| source != node.address());
+        // It reads its own stages through the network too.
+        let sources = sources.lock().clone().into_iter();
         let ping = async |source: String| peers.ping(&source).await.err().map(|_| source);
-        let mut pings: FuturesUnordered<_> = others.map(ping).collect();
+        let mut pings: FuturesUnordered<_> = sources.map(ping).collect();
         while let Some(pinged) = pings.next().await {
             if let Some(unheard) = pinged {
                 return Ok(unheard);

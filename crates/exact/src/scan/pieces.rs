@@ -179,7 +179,16 @@ impl Pieces {
             piece.holders.is_empty() || piece.segment.files().any(|file| lost.contains(&file))
         });
         let lost: Option<BTreeSet<u32>> = lost.map(|piece| piece.partition).collect();
-        lost.map_or_else(|| (0..self.partitions).collect(), Vec::from_iter)
+        lost.map_or_else(|| self.partitions(), Vec::from_iter)
+    }
+
+    pub fn partitions(&self) -> Vec<u32> {
+        (0..self.partitions).collect()
+    }
+
+    /// Those that are silent or suspect too.
+    pub fn all_holders(&self) -> BTreeSet<&String> {
+        self.copies().flat_map(|(_, holders)| holders).collect()
     }
 
     /// Up to `limit` holders. Each in turn is the one with the most rows that those before it lack.

@@ -18,7 +18,7 @@
 //! - Under a merge tree no node sees a worker's whole load, so an item goes to the first of its holders that has room, and
 //!   there is more room.
 //! - Where workers are short of memory, an item waits for its preferred holder, who has it cached, unless that one is slow.
-//! - An item that no holder can be asked for is *stranded*. It is tried for ever, and never skipped.
+//! - An item whose every holder is silent or has failed it is *stranded*. It is tried for ever, and never skipped.
 //!
 //! A reply costs in proportion to the attempts that are out. Items that wait for room are looked at only when one of
 //! their holders has ended an attempt or fallen silent, and every [`RECHECK`].
@@ -192,6 +192,13 @@ impl Schedule {
     pub fn advance(&mut self, now: Time, roster: &mut Roster, holders: Holders) -> Vec<Launch> {
         let (first_new, late) = (self.launched, self.late(now, roster, holders));
         let mut idle = std::mem::take(&mut self.orphans);
+        // Where hedges overlap, an item may fail at every holder and never be idle.
+        for &item in &idle {
+            let Item { done, failures, .. } = &self.items[item];
+            if !done && !failures.is_empty() && holders(item).iter().all(|it| failures.contains_key(it)) {
+                self.stranded.insert(item);
+            }
+        }
         if self.next_recheck <= now || self.waits_for_a_lost_holder(holders) {
             self.next_recheck = now + RECHECK;
             self.backlogs.values_mut().for_each(|backlog| backlog.waiting.clear());
