@@ -85,3 +85,35 @@ def test_an_import_goes_on_without_a_reader_that_cannot_spool(
     assert "a chunk is late" in cluster.log("coordinator-0")
     cluster.mend()
     assert cluster.sql("SELECT COUNT(*), COUNT(DISTINCT id), SUM(id) FROM t") == [[6000, 6000, 6000 * 5999 // 2]]
+
+
+def test_N18_a_correction_waits_only_once_for_a_disk_that_hangs(faulty: Faulty) -> None:  # noqa: F811
+    """The worker that was late with its build is not asked for a copy."""
+    cluster = faulty("--workers 4 --copies 3 --partitions 2 --layout fixed")
+    cluster.sql("CREATE TABLE t (id BIGINT)")
+    for ill in workers(cluster):
+        before = len(cluster.log("coordinator-0"))
+        cluster.harm(ill, "hanging")
+        cluster.sql("INSERT INTO t VALUES (1)")
+        cluster.mend()
+        if "a build is late" in (log := cluster.log("coordinator-0")[before:]):
+            assert "a copy is late" not in log
+            return
+    pytest.fail("no build was repeated")
+
+
+def test_N18_compaction_goes_on_before_a_disk_that_hangs_counts_as_stuck(faulty: Faulty) -> None:  # noqa: F811
+    cluster = faulty("--workers 3 --copies 3 --partitions 1 --layout fixed")
+
+    def load_until_merged(loads: range) -> None:
+        for first in loads:
+            cluster.load("t", ids(first, first + 1))
+        eventually(lambda: json.load(cluster.http("GET", "/v1/status"))["tables"][0]["segments"] == 1, seconds=90)
+
+    load_until_merged(range(4))
+    cluster.harm("worker-1", "hanging")
+    load_until_merged(range(4, 7))
+
+    assert not disk_faults(cluster), "it waited until the disk was stuck"
+    cluster.mend()
+    cluster.check(TOTALS)

@@ -140,6 +140,12 @@ impl Disk {
         self.known_fault()
     }
 
+    /// Whether a probe takes longer than this. A busy disk's may too, so that is a reason to try another and no fault.
+    pub async fn lags_by(self: &Arc<Self>, lag: Duration) -> bool {
+        self.probe_unless_within(PROBE_EVERY);
+        timeout(lag, self.probed.lock()).await.is_err()
+    }
+
     /// It waits for a probe only if the last one failed.
     pub async fn require_well(self: &Arc<Self>) -> Result<()> {
         match self.known_fault() {

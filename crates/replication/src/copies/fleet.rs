@@ -12,6 +12,7 @@ use ballpark_metastore::zone_mates;
 use ballpark_storage::PartitionId;
 use ballpark_transport::{Extra, Request};
 
+use super::DiskLags;
 use crate::Replication;
 use crate::ingest::Laggards;
 
@@ -27,6 +28,10 @@ pub trait Fleet: Sync {
     /// Finds out which of these workers are silent.
     fn probe(&self, _workers: Vec<&Worker>) -> impl Future<Output = ()> + Send {
         async {}
+    }
+
+    fn disk_lags(&self, _worker: &Worker) -> impl Future<Output = bool> + Send {
+        async { false }
     }
 
     /// Whether the budget for lateness allows this now. If so, it has been paid for.
@@ -63,6 +68,10 @@ impl Fleet for Replication {
 
     async fn probe(&self, workers: Vec<&Worker>) {
         self.metastore.probe(workers).await
+    }
+
+    async fn disk_lags(&self, worker: &Worker) -> bool {
+        self.peers.call(&worker.address, &DiskLags).await == Ok(true)
     }
 
     fn affords(&self, extra: Extra) -> bool {

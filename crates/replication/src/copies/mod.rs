@@ -29,6 +29,7 @@ mod whereabouts;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use ballpark_catalog::{Holder, Located, LocatedSegment};
 use ballpark_error::{Code, Result};
@@ -169,6 +170,15 @@ impl Request for Evict {
     type Reply = ();
 }
 
+/// Say whether your disk takes over a second to sync a block.
+#[derive(Serialize, Deserialize)]
+struct DiskLags;
+
+impl Request for DiskLags {
+    const METHOD: &'static str = "disk_lags";
+    type Reply = bool;
+}
+
 pub struct Copies {
     custody: Mutex<Custody>,
     /// Whoever fetches, writes or removes a segment holds its turn, so it is fetched once for all who wait.
@@ -243,6 +253,7 @@ pub fn routes(router: Router, node: &Arc<SegmentStore>) -> Router {
         .call(with(node, |node, Evict(segments)| async move {
             node.disk.unless_stuck(node.evict(segments)).await
         }))
+        .call(with(node, |node, DiskLags| async move { Ok(node.disk.lags_by(Duration::from_secs(1)).await) }))
         .call(with(node, |node, Find(ids)| async move {
             let finding =
                 node.on_disk(|node| Ok(ids.into_iter().filter(|&id| node.store.keeps(id)).collect()));

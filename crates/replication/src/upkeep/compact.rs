@@ -61,37 +61,36 @@ pub(super) struct Merge {
 }
 
 impl<F: Fleet> Steward<'_, F> {
-    pub async fn compact(&self) -> Result<()> {
-        self.rewrite(|table, snapshot| self.merges(table, snapshot)).await
+    pub async fn compact(&self, table: String) -> Result<()> {
+        self.rewrite(&table, |table, snapshot| self.merges(table, snapshot)).await
     }
 
-    /// Makes one round of merges in each table, of those that are `due`. A table that fails does not hold up the others.
-    pub(super) async fn rewrite(&self, due: impl Fn(&Table, &Snapshot) -> Vec<Merge>) -> Result<()> {
-        let mut outcome = Ok(());
-        for name in self.fleet.catalog().known().stored_tables().map(|table| &table.name) {
-            // The tables before it may have taken long.
-            let snapshot = self.fleet.catalog().known();
-            let Some(table) = snapshot.stored_table(name) else { continue };
-            let merges = self.affordable(due(table, &snapshot), table, &snapshot);
-            if !merges.is_empty() {
-                let inputs = || merges.iter().flat_map(|merge| &merge.inputs).map(|stored| stored.info.id);
-                self.busy.lock().extend(inputs());
-                let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition())
-                    .optional()
-                    .only_to_its_homes();
-                let merged = self.merge(&delivery, table, &merges, &snapshot).await;
-                inputs().for_each(|id| _ = self.busy.lock().remove(&id));
-                delivery.clear_away().await;
-                let mut most = self.most_merges.lock();
-                match &merged {
-                    Ok(()) => *most = most.saturating_mul(2),
-                    Err(error) if error.code == Code::NoRoom => *most = merges.len().div_ceil(2),
-                    Err(_) => {}
-                }
-                outcome = outcome.and(merged.map_err(|error| error.during(&table.name)));
-            }
+    /// Makes one round of merges in a table, of those that are `due`.
+    pub(super) async fn rewrite(
+        &self,
+        name: &str,
+        due: impl Fn(&Table, &Snapshot) -> Vec<Merge>,
+    ) -> Result<()> {
+        let snapshot = self.fleet.catalog().known();
+        let Some(table) = snapshot.stored_table(name) else { return Ok(()) };
+        let merges = self.affordable(due(table, &snapshot), table, &snapshot);
+        if merges.is_empty() {
+            return Ok(());
         }
-        outcome
+        let inputs = || merges.iter().flat_map(|merge| &merge.inputs).map(|stored| stored.info.id);
+        self.busy.lock().extend(inputs());
+        let delivery =
+            Delivery::new(self.fleet, self.uncommitted, table.definition()).optional().only_to_its_homes();
+        let merged = self.merge(&delivery, table, &merges, &snapshot).await;
+        inputs().for_each(|id| _ = self.busy.lock().remove(&id));
+        delivery.clear_away().await;
+        let mut most = self.most_merges.lock();
+        match &merged {
+            Ok(()) => *most = most.saturating_mul(2),
+            Err(error) if error.code == Code::NoRoom => *most = merges.len().div_ceil(2),
+            Err(_) => {}
+        }
+        merged
     }
 
     fn merges(&self, table: &Table, snapshot: &Snapshot) -> Vec<Merge> {

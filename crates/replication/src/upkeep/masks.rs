@@ -19,7 +19,6 @@ use itertools::Itertools;
 
 use super::compact::{Merge, tier};
 use super::repair::View;
-use super::zones::require_as_many_zones;
 use super::{Steward, UpkeepOptions};
 use crate::copies::Fleet;
 use crate::ingest::{BuildMask, Delivery, MaskSource};
@@ -37,26 +36,24 @@ const LEAST_PURGED_ROWS: u64 = 1024;
 struct Unpurged(Vec<Arc<Stored>>);
 
 impl<F: Fleet> Steward<'_, F> {
-    /// Makes one round of merges in each table. A table that fails does not hold up the others.
-    pub async fn merge_masks(&self) -> Result<()> {
-        let (snapshot, mut outcome) = (self.fleet.catalog().known(), Ok(()));
-        for table in snapshot.tables.values() {
-            let tiers = self.tiers(table, &snapshot);
-            if !tiers.is_empty() {
-                let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition())
-                    .optional()
-                    .only_to_its_homes();
-                let merged = self.merge_tiers(&delivery, table, tiers, &snapshot).await;
-                delivery.clear_away().await;
-                outcome = outcome.and(merged.map_err(|error| error.during(&table.name)));
-            }
+    /// Makes one round of merges in a table. A projection has no masks.
+    pub async fn merge_masks(&self, name: String) -> Result<()> {
+        let snapshot = self.fleet.catalog().known();
+        let Some(table) = snapshot.tables.get(&name) else { return Ok(()) };
+        let tiers = self.tiers(table, &snapshot);
+        if tiers.is_empty() {
+            return Ok(());
         }
-        outcome
+        let delivery =
+            Delivery::new(self.fleet, self.uncommitted, table.definition()).optional().only_to_its_homes();
+        let merged = self.merge_tiers(&delivery, table, tiers, &snapshot).await;
+        delivery.clear_away().await;
+        merged
     }
 
-    /// Purges one segment of each partition, if any is due.
-    pub async fn purge(&self) -> Result<()> {
-        self.rewrite(|table, snapshot| self.purges(table, snapshot)).await
+    /// Purges one segment of each partition of a table, if any is due.
+    pub async fn purge(&self, table: String) -> Result<()> {
+        self.rewrite(&table, |table, snapshot| self.purges(table, snapshot)).await
     }
 
     /// The files that are to be merged. A segment that lists both unpartitioned ones and its partition's gets one for all.
@@ -101,7 +98,7 @@ impl<F: Fleet> Steward<'_, F> {
         delivery.confirm(&confirmed).await?;
         let (removed, added) = (Vec::from_iter(files), delivery.masks());
         let old = table.segments.mask_files().filter(|file| removed.contains(&file.info.id));
-        require_as_many_zones(old.map(|file| &**file), added.iter().map(|mask| &mask.file), &confirmed)?;
+        self.require_as_many_zones(old.map(|file| &**file), added.iter().map(|mask| &mask.file), &confirmed)?;
         tracing::info!(table = table.name, from = removed.len(), into = added.len(), "merging masks");
         let merge = MaskMerge { table_id: table.id, begun: confirmed.version, removed, added };
         delivery.commit(Change::MergeMasks(merge)).await.map(drop)

@@ -4,7 +4,9 @@
 //! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
 //! - `compact`: merging the small segments that small loads leave.
 //! - `masks`: merging mask files, and building segments again without their deleted rows.
+//! - `tables`: doing those for each table, whatever becomes of the others.
 //! - `replace`: committing either kind of new segment while rows go on being deleted.
+//! - `zones`: never into fewer zones than the old ones are in.
 //! - `departed`: copying what only the history and the earlier versions of tables have.
 //! - `dismiss`: when a retiring worker may leave.
 //! - `grow`: raising the number of partitions as the data outgrows them.
@@ -34,6 +36,7 @@ mod replace;
 mod room;
 mod survey;
 mod sweep;
+mod tables;
 mod versions;
 mod zones;
 
@@ -57,7 +60,9 @@ use self::readers::Readers;
 pub use self::repair::by_receiver;
 use self::survey::Survey;
 pub(crate) use self::sweep::InUse;
+use self::tables::repeat_for_each;
 use self::versions::Expiry;
+use self::zones::Outage;
 use crate::Replication;
 use crate::claims::Claimant;
 use crate::copies::Fleet;
@@ -134,6 +139,7 @@ pub struct Steward<'a, F> {
     /// Given a table's id, it enters a compaction in the race with that table's writers. The simulation has none.
     claimant: Option<&'a (dyn Fn(u64) -> Claimant<'a> + Sync)>,
     survey: Mutex<Survey>,
+    outage: Mutex<Outage>,
     /// Segments whose merging was tried, and gave no fewer.
     unmergeable: Mutex<HashSet<SegmentId>>,
     /// The inputs of the merges and purges that are under way, so that the two do not both take one.
@@ -144,13 +150,14 @@ pub struct Steward<'a, F> {
 
 impl<'a, F: Fleet> Steward<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, options: UpkeepOptions) -> Self {
-        let (survey, unmergeable, busy) = Default::default();
+        let (survey, outage, unmergeable, busy) = Default::default();
         Self {
             fleet,
             uncommitted,
             options,
             claimant: None,
             survey,
+            outage,
             unmergeable,
             busy,
             most_merges: Mutex::new(usize::MAX),
@@ -192,6 +199,7 @@ impl Replication {
         };
         let is_lost = |projection: &Projection, snapshot: &Snapshot| steward.is_lost(projection, snapshot);
         let (expiry, look_every) = (Expiry::new(&self.catalog.known()), (grace / 12).max(TICK));
+        let tables = || self.catalog.known().stored_tables().map(|table| table.name.clone()).collect();
         tokio::join!(
             repeat("forgetting versions", look_every, || steward.forget_versions(
                 &expiry,
@@ -201,9 +209,9 @@ impl Replication {
             repeat("mirroring", TICK, mirror),
             repeat("repair", TICK, repair),
             repeat("dismissal", TICK, || steward.dismiss_retired(self.in_use())),
-            repeat("compaction", TICK, || steward.compact()),
-            repeat("merging masks", TICK, || steward.merge_masks()),
-            repeat("purging", TICK, || steward.purge()),
+            repeat_for_each("compaction", TICK, tables, |table| steward.compact(table)),
+            repeat_for_each("merging masks", TICK, tables, |table| steward.merge_masks(table)),
+            repeat_for_each("purging", TICK, tables, |table| steward.purge(table)),
             repeat("growth", TICK, || steward.grow()),
             other_duties(&is_lost),
             repeat("sweeping", (grace / 4).max(TICK), sweep),
@@ -219,7 +227,11 @@ pub async fn repeat<D: Future<Output = Result<()>>>(name: &str, period: Duration
         failures = if outcome.is_ok() { 0 } else { failures + 1 };
         if let Err(error) = outcome {
             tracing::warn!(%error, "{name} will be tried again");
-            sleep(TICK * (failures - 1).min(10)).await;
+            sleep(TICK * ticks_paused_after(failures)).await;
         }
     }
+}
+
+fn ticks_paused_after(failures: u32) -> u32 {
+    (failures - 1).min(10)
 }

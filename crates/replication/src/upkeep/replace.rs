@@ -15,7 +15,6 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 
 use super::Steward;
-use super::zones::require_as_many_zones;
 use crate::claims::Stake;
 use crate::copies::Fleet;
 use crate::ingest::{Delivery, FindLateDeletions};
@@ -36,7 +35,7 @@ impl<F: Fleet> Steward<'_, F> {
         let confirm = || async {
             let confirmed = self.fleet.latest().await?;
             let added = delivery.confirm(&confirmed).await?;
-            require_as_many_zones(inputs.iter().map(|input| &***input), &added, &confirmed)?;
+            self.require_as_many_zones(inputs.iter().map(|input| &***input), &added, &confirmed)?;
             Ok::<_, Error>((confirmed.version, added))
         };
         let (mut begun, mut added) = confirm().await?;

@@ -191,7 +191,8 @@ impl Sighting {
 impl<F: Fleet> Steward<'_, F> {
     /// Takes the inventories that are due.
     pub async fn survey(&self) {
-        self.survey_of(&self.fleet.catalog().known()).await
+        self.survey_of(&self.fleet.catalog().known()).await;
+        self.note_outage();
     }
 
     pub(super) async fn survey_of(&self, snapshot: &Snapshot) {

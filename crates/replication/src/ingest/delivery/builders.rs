@@ -10,7 +10,7 @@ use std::time::Instant;
 use ballpark_catalog::{Snapshot, Worker};
 use ballpark_error::{Code, Result};
 use ballpark_storage::PartitionId;
-use ballpark_transport::Request;
+use ballpark_transport::{Extra, Request};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -107,6 +107,10 @@ impl<F: Fleet> Delivery<'_, F> {
                         *self.last_built.lock() = now;
                         for (late, _) in &building[..at] {
                             self.builders.change(late, |it| it.overtaken += 1);
+                            // One that is late with so little would be late with its copy too.
+                            if hedge_of(bytes) == Extra::Hedge && !self.is_optional {
+                                self.fleet.laggards().note(&late.name, now);
+                            }
                         }
                         return Ok((builder, built));
                     }
@@ -157,7 +161,10 @@ impl<F: Fleet> Delivery<'_, F> {
             };
             let mut homes = self.homes(snapshot, partition, |worker| failures.allow(worker));
             homes.retain(|home| is_spare(home));
-            if let Some(spare) = self.least_busy(homes).filter(|_| self.fleet.affords(hedge_of(bytes))) {
+            if let Some(spare) = self.least_busy(homes)
+                && !self.is_excused(building[building.len() - 1].0).await
+                && self.fleet.affords(hedge_of(bytes))
+            {
                 return spare;
             }
         }

@@ -104,6 +104,8 @@ struct BuildOutput {
     builder: String,
     /// If it is a mask file, the rows that it has of each segment. Otherwise it is empty.
     masked: Vec<(SegmentId, Deleted)>,
+    /// How many workers have answered that no holder could send it to them.
+    unfetched: usize,
 }
 
 pub struct Delivery<'a, F> {
@@ -443,9 +445,14 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         spread
     }
 
-    /// Nobody waits for optional work, and the only copy of a partition belongs at its home.
+    /// The only copy of a partition belongs at its home.
     fn repeats_late_work(&self, snapshot: &Snapshot) -> bool {
-        !self.is_optional && snapshot.copies > 1
+        snapshot.copies > 1
+    }
+
+    /// Optional work is late whenever a worker has better to do, and is repeated only for a disk that does not answer.
+    async fn is_excused(&self, late: &Worker) -> bool {
+        self.is_optional && !self.fleet.disk_lags(late).await
     }
 
     /// Step 3, for a load. Returns the change for step 4.
@@ -637,7 +644,8 @@ impl<F> Drop for Delivery<'_, F> {
 
 impl BuildOutput {
     fn new(partition: Option<PartitionId>, segments: Vec<SegmentInfo>, holders: Vec<Holder>) -> Self {
-        Self { partition, segments, holders, inputs: Vec::new(), builder: String::new(), masked: Vec::new() }
+        let (inputs, builder, masked, unfetched) = Default::default();
+        Self { partition, segments, holders, inputs, builder, masked, unfetched }
     }
 
     fn is_on(&self, worker: &str) -> bool {

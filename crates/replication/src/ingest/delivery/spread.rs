@@ -3,6 +3,8 @@
 //! A late home is treated much as one that has failed: the next host in line is asked too. But its own request stands, and
 //! whichever ends first counts. If there is no such host, the output goes on a copy short, and repair makes that later.
 //! It never goes on with too few hosts or zones, so lateness changes nothing that a load promises.
+//!
+//! It also goes on a copy short once a few workers have been unable to fetch it. Each of the rest would take seconds to say the same.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -11,22 +13,29 @@ use std::time::Instant;
 use ballpark_catalog::{Holder, Snapshot, Worker, count_zones};
 use ballpark_error::{Code, Error, Result};
 use ballpark_storage::PartitionId;
-use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use super::{BuildOutput, Delivery};
 use crate::copies::{Fleet, Keep, Verify, home_partition, probe_zones_of};
 use crate::ingest::lateness::{LEAST_PATIENCE, LOOK_EVERY, hedge_of};
 
+const MOST_UNFETCHED: usize = 2;
+
 impl<F: Fleet> Delivery<'_, F> {
     /// Has as many hosts keep the output as should and can. Those returned have said so during this call.
-    pub(super) async fn spread(&self, snapshot: &Snapshot, output: &BuildOutput) -> Result<BuildOutput> {
+    pub(super) async fn spread<'s>(
+        &self,
+        snapshot: &'s Snapshot,
+        output: &BuildOutput,
+    ) -> Result<BuildOutput> {
         let (mut failures, mut replies) = (Failures::default(), FuturesUnordered::new());
         let (mut known, mut confirmed) = (output.clone(), Vec::<Holder>::new());
         // Since when each has been awaited.
         let mut asked: BTreeMap<&str, Instant> = BTreeMap::new();
         let mut late = BTreeSet::from_iter(self.fleet.laggards().list(self.fleet.now()));
-        late.retain(|name| self.repeats_late_work(snapshot) && !output.is_on(name));
+        late.retain(|name| self.repeats_late_work(snapshot) && !self.is_optional && !output.is_on(name));
         let work_of = |name: &str| match output.is_on(name) && self.verify == Verify::Nothing {
             true => 0,
             false => output.segments.iter().map(|info| info.bytes).sum(),
@@ -36,6 +45,11 @@ impl<F: Fleet> Delivery<'_, F> {
         'choosing: loop {
             probe_zones_of(self.fleet, failures.workers(snapshot), snapshot).await;
             let mut homes = self.prompt_homes(snapshot, output.partition, &failures, &late);
+            if known.unfetched >= MOST_UNFETCHED {
+                let holding =
+                    self.homes(snapshot, output.partition, |it| failures.allow(it) && known.is_on(&it.name));
+                homes = fewer_if_enough(holding, homes, snapshot);
+            }
             homes.retain(|home| confirmed.iter().all(|holder| holder.worker != home.name));
             if homes.is_empty() {
                 break;
@@ -53,15 +67,17 @@ impl<F: Fleet> Delivery<'_, F> {
             // Those that replace a home are asked once the others have answered, and can then fetch from them too.
             while !homes.is_empty() {
                 let prompt = homes.iter().find(|home| !late.contains(&home.name));
-                let may_pass_over = prompt.is_some() && self.repeats_late_work(snapshot);
-                let next = prompt.map_or("", |home| &home.name);
-                let since = asked.get(next).map_or(judged, |&began| began.max(judged));
+                let next = prompt.copied().filter(|_| self.repeats_late_work(snapshot));
+                let until_late = |home: &'s Worker| {
+                    let since = asked.get(&*home.name).map_or(judged, |&began| began.max(judged));
+                    self.until_copy_is_late(home, since, work_of(&home.name)).map(move |()| home)
+                };
                 let (home, reply) = tokio::select! {
                     biased;
                     Some(reply) = replies.next() => reply,
-                    () = self.until_copy_is_late(since, work_of(next)), if may_pass_over => {
-                        tracing::info!(table = self.table.name, late = next, "a copy is late");
-                        late.insert(next.into());
+                    Some(home) = OptionFuture::from(next.map(until_late)) => {
+                        tracing::info!(table = self.table.name, late = home.name, "a copy is late");
+                        late.insert(home.name.clone());
                         judged = self.fleet.now();
                         continue 'choosing;
                     }
@@ -80,7 +96,10 @@ impl<F: Fleet> Delivery<'_, F> {
                     }
                     Ok(other) => failures.note(home, answered_by(&other)),
                     Err(error) if error.code == Code::NoRoom && self.needs_its_homes => return Err(error),
-                    Err(error) => failures.note(home, error),
+                    Err(error) => {
+                        known.unfetched += usize::from(error.code == Code::NoCopy);
+                        failures.note(home, error);
+                    }
                 }
                 if late.remove(&home.name) {
                     continue 'choosing;
@@ -124,24 +143,30 @@ impl<F: Fleet> Delivery<'_, F> {
             return all;
         }
         let prompt = self.homes(snapshot, partition, |it| failures.allow(it) && !late.contains(&it.name));
-        let zones = |homes: &[&Worker]| count_zones(homes.iter().copied()).min(2);
-        if prompt.len() >= snapshot.hosts_needed() && zones(&prompt) >= zones(&all) { prompt } else { all }
+        fewer_if_enough(prompt, all, snapshot)
     }
 
     /// A copy that is made elsewhere has to be moved home later. So none is late while builds still end, for until then it
     /// holds nothing up.
-    async fn until_copy_is_late(&self, since: Instant, bytes: u64) {
+    async fn until_copy_is_late(&self, home: &Worker, since: Instant, bytes: u64) {
         loop {
             self.fleet.sleep(LOOK_EVERY).await;
             let (now, last_built) = (self.fleet.now(), *self.last_built.lock());
             if now - since >= self.copying.patience(bytes)
                 && now - last_built >= LEAST_PATIENCE
+                && !self.is_excused(home).await
                 && self.fleet.affords(hedge_of(bytes))
             {
                 return;
             }
         }
     }
+}
+
+/// The `fewer`, unless they are on too few hosts, or in one zone where `all` are in two.
+fn fewer_if_enough<'s>(fewer: Vec<&'s Worker>, all: Vec<&'s Worker>, snapshot: &Snapshot) -> Vec<&'s Worker> {
+    let zones = |homes: &[&Worker]| count_zones(homes.iter().copied()).min(2);
+    if fewer.len() >= snapshot.hosts_needed() && zones(&fewer) >= zones(&all) { fewer } else { all }
 }
 
 /// The workers that have failed in one attempt at one output, and why.

@@ -364,11 +364,13 @@ async fn lead(world: &Mutex<World>) {
         let grace = if world.lock().step < STORMY_STEPS { Duration::ZERO } else { Duration::from_secs(10) };
         steward.sweep(grace, async { InUse::default() }).await
     };
-    futures::join!(
-        for_ever(&fleet, repair),
-        for_ever(&fleet, async || steward.compact().await),
-        for_ever(&fleet, sweep)
-    );
+    let compact = async || {
+        for table in fleet.catalog().known().stored_tables() {
+            steward.compact(table.name.clone()).await?;
+        }
+        Ok(())
+    };
+    futures::join!(for_ever(&fleet, repair), for_ever(&fleet, compact), for_ever(&fleet, sweep));
 }
 
 async fn for_ever(fleet: &Simulated<'_>, duty: impl AsyncFn() -> Result<()>) {
