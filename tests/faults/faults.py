@@ -8,7 +8,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -70,6 +70,10 @@ class Faults:
         shutil.rmtree(self._photograph("catalog"), ignore_errors=True)
         with self._pause(coordinators):
             shutil.copytree(self._cluster.folder / "catalog", self._photograph("catalog"))
+
+    def cut_between(self, some: list[str], others: list[str], both_ways: bool) -> AbstractContextManager[None]:
+        """For `self.others`. The second lose what the first send them."""
+        return self._dropping((some, others), *[(others, some)] * both_ways)
 
     def _photograph(self, node: str) -> Path:
         return self._cluster.folder / f"old-{node}"

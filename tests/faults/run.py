@@ -20,6 +20,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import among_workers
 import by_value
 import cancels
 import clocks
@@ -80,6 +81,7 @@ SCENARIOS = {
     "cut_off": partial(cut_off.run, catalog="etcd"),
     "cut_off_embedded": partial(cut_off.run, catalog="embedded"),
     "workers_return": cut_off.workers_return,
+    "among_workers": among_workers.run,
     "clocks": clocks.run,
     "corrections": corrections.run,
     "writers": writers.run,
@@ -116,7 +118,7 @@ SCENARIOS = {
 FULL = [name for name in SCENARIOS if name != "brief"]
 SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "writers", "cancels", "cancels_auto"]
 # These use every core, or measure what their cores can do.
-ALONE = [name for name in SCENARIOS if any(word in name for word in ("cancels", "overload", "many_workers"))]
+ALONE = [name for name in SCENARIOS if any(word in name for word in ("cancels", "overload", "many_workers", "among"))]
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
 

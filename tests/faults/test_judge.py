@@ -15,6 +15,7 @@ import excerpt
 import pytest
 import record
 from judge import RULES, judge
+from judge.among_workers import KINDS, cuts_among_workers_stop_nothing
 from judge.analysts import ENOUGH_QUERIES, SEEN
 from judge.coverage import intervals_cover
 from judge.history import Fault, History, Load, Query, intervals
@@ -546,6 +547,33 @@ def the_feed_falls_behind(history):
 @caught_by("many_workers_stay_calm", "strangers")
 def every_two_workers_are_connected(history):
     fed_and_restarted(history, connections=128 * 127)
+
+
+def cut_among_workers(history: History, slow: range = range(0), fed: float = 1) -> None:
+    """Makes the record one of a cut from 10 s to 30 s, in which queries are slow if they are asked in the seconds `slow`."""
+    events = [{"at": 10, "event": "fault_begins", "fault": 0, "kind": KINDS[0], "nodes": [], "consequence": None}]
+    events += [{"at": 30, "event": "fault_ends", "fault": 0}]
+    events += [{"at": began + fed, "event": "fed", "seconds": fed} for began in (15, 35)]
+    for second in range(60):
+        asked = {"at": second, "event": "asked", "query": second, "by": "any", "shape": "any"}
+        answered = second + (6 if second in slow else 0.3)
+        events += [asked, asked | {"event": "update", "update": {"state": "exact", "rows": []}, "at": answered}]
+    history.events[1:] = [history.events[0] | event for event in events]
+
+
+@caught_by("cuts_among_workers_stop_nothing", "strangers")
+def queries_wait_for_a_cut_to_heal(history):
+    cut_among_workers(history, slow=range(20, 30))
+
+
+@caught_by("cuts_among_workers_stop_nothing", "strangers")
+def queries_stay_slow_after_a_cut(history):
+    cut_among_workers(history, slow=range(40, 45))
+
+
+@caught_by("cuts_among_workers_stop_nothing", "strangers")
+def a_correction_waits_in_a_cut(history):
+    cut_among_workers(history, fed=11)
 
 
 @caught_by("a_line_each_second")
@@ -1137,6 +1165,12 @@ def test_a_restarted_cluster_may_be_slow_for_half_a_minute():
     history = History(pickle.loads(original("strangers")))
     fed_and_restarted(history)
     assert not list(many_workers_stay_calm(History(history.events)))
+
+
+def test_a_cut_among_workers_that_slows_nothing_breaks_no_rule():
+    history = History(pickle.loads(original("strangers")))
+    cut_among_workers(history)
+    assert not list(cuts_among_workers_stop_nothing(History(history.events)))
 
 
 def test_a_cancel_that_comes_too_late_may_be_answered_404():

@@ -7,12 +7,12 @@ from collections import Counter
 from dataclasses import dataclass
 
 from . import analysts, chores, corrections, coverage, merges, naive, overload, partners, projections, promises, writers
-from . import many_workers, postings, seasons
+from . import among_workers, many_workers, postings, seasons
 from .history import Event, History
 
 RULES = [*promises.RULES, *coverage.RULES, *analysts.RULES, *chores.RULES, *overload.RULES, naive.stragglers_bite]
 RULES += corrections.RULES + projections.RULES + writers.RULES + merges.RULES + partners.RULES
-RULES += many_workers.RULES + postings.RULES + seasons.RULES
+RULES += many_workers.RULES + among_workers.RULES + postings.RULES + seasons.RULES
 SHOWN = 4
 
 
@@ -45,7 +45,7 @@ def judge(events: list[Event], rules=RULES) -> Report:
         for event, complaint in rule(history)
     ]
     parts = (analysts, chores, corrections, coverage, merges, naive, overload, partners, projections, writers)
-    figures = [line for part in (*parts, many_workers, postings, seasons) for line in part.figures(history)]
+    figures = [line for part in (*parts, many_workers, among_workers, postings, seasons) for line in part.figures(history)]
     return Report(_counts(history) + figures, violations)
 
 

@@ -39,17 +39,18 @@ def figures(history: History) -> list[str]:
             p50, p99 = (percentile(waits, share) for share in (0.5, 0.99))
             lines += [f"  {name}: {len(waits)} queries, p50 {p50:.2f} s, p99 {p99:.2f} s"]
     for restart in history.faults:
-        slow = max((query["at"] for query in history.queries if _wait(query) >= CALM_SECONDS), default=restart["at"])
+        asked = (query["at"] for query in history.queries if time_to_usable(query) >= CALM_SECONDS)
+        slow = max(asked, default=restart["at"])
         lines += [f"  the last slow query was asked {slow - restart.at('fault_ends'):.0f} s after the restart"]
     return lines
 
 
-def _wait(query: Query) -> float:
+def time_to_usable(query: Query) -> float:
     return next((event["at"] for event, update in query.updates() if is_usable(update)), math.inf) - query["at"]
 
 
 def _waits(history: History, calm: bool) -> list[float]:
-    return sorted(_wait(query) for query in history.queries if _is_calm(history, query["at"], CALM_SECONDS) == calm)
+    return sorted(time_to_usable(it) for it in history.queries if _is_calm(history, it["at"], CALM_SECONDS) == calm)
 
 
 def _is_calm(history: History, began: float, allowed: float) -> bool:
