@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from .analysts import percentile
 from .history import Event, History
-from .many_workers import time_to_usable
+from .many_workers import wait_of
 from .writers import Complaints
 
 KINDS = ("cut_among_workers", "deaf_to_workers")
@@ -41,7 +41,7 @@ def _spells(history: History) -> Iterator[tuple[Event, str, list[float], list[fl
         healed = cut.at("fault_ends")
         spells = {"during": (cut["at"], healed), "after": (healed, healed + 2 * CALM_AGAIN_SECONDS)}
         for spell, (start, end) in spells.items():
-            waits = sorted(time_to_usable(query) for query in history.queries if start <= query["at"] < end)
+            waits = sorted(wait_of(query) for query in history.queries if start <= query["at"] < end)
             feeds = [it["seconds"] for it in history.all("fed") if start <= it["at"] - it["seconds"] < end]
             yield cut, spell, waits, feeds
 

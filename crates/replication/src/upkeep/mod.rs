@@ -50,6 +50,7 @@ use ballpark_storage::SegmentId;
 use ballpark_transport::Router;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::time::sleep;
 
 use self::leader::Handicap;
@@ -146,11 +147,12 @@ pub struct Steward<'a, F> {
     busy: Mutex<HashSet<SegmentId>>,
     /// In one round. It is halved when a disk had less room than it seemed, as when hosts share it, and doubled when not.
     most_merges: Mutex<usize>,
+    rest: Mutex<Option<departed::Rest>>,
 }
 
 impl<'a, F: Fleet> Steward<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, options: UpkeepOptions) -> Self {
-        let (survey, outage, unmergeable, busy) = Default::default();
+        let (survey, outage, unmergeable, busy, rest) = Default::default();
         Self {
             fleet,
             uncommitted,
@@ -160,6 +162,7 @@ impl<'a, F: Fleet> Steward<'a, F> {
             outage,
             unmergeable,
             busy,
+            rest,
             most_merges: Mutex::new(usize::MAX),
         }
     }
@@ -183,7 +186,7 @@ impl Replication {
             steward.survey().await;
             let status = self.upkeep.status.lock().clone().unwrap_or_default();
             let mut repairs = steward.plan_repairs(&status);
-            let spares = steward.plan_spares(&mut repairs);
+            let spares = in_place(|| steward.plan_spares(&mut repairs));
             *self.upkeep.status.lock() =
                 Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
             // One pass sends a second's worth.
@@ -216,6 +219,14 @@ impl Replication {
             other_duties(&is_lost),
             repeat("sweeping", (grace / 4).max(TICK), sweep),
         );
+    }
+}
+
+/// For work that grows with the catalog. The runtime's other tasks go on meanwhile, on another thread.
+fn in_place<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(work),
+        _ => work(),
     }
 }
 
