@@ -1,11 +1,13 @@
-# JM02, JN03: a query stays without its workers after a cut has healed
+# JM02, JN03: a query stayed without its workers after a cut had healed
 
 **Found by.** A model tester of partial cuts.
 
 **How it showed.** A query that takes seconds failed with `too_large_to_spill` after the healing, or ran for minutes on a few workers.
 
-**Cause.** The exact-only path halves its members, and bans both ends of a broken link, and never takes either back.
+**Cause.** The exact-only path halved its members, and banned both ends of a broken link, and never took either back.
 
-**Test.** tests/defects/test_cuts_between_workers.py, by those ids.
+**Fix.** With [detours](../detours.md) it seldom loses any. If it does, it asks the workers whom they find silent (`exact/cuts`), leaves all those out at once, and keeps asking. When none is, it begins again with all. A want of memory or disk while it is short of workers makes it wait for them. Members that were halved for another reason are also taken back once, for want of disk as for want of memory.
 
-**Open.**
+**Cost.** Going back throws an attempt away. So the calm that it waits for doubles with each healing.
+
+**Test.** tests/defects/test_cuts_between_workers.py, by those ids, and `needs_all_its_workers` in test_detours.py.

@@ -1,11 +1,13 @@
-# JN04: a small write asks every host for its third copy
+# JN04: a small write asked every host for its third copy
 
 **Found by.** A model tester of partial cuts.
 
 **How it showed.** With two of its three homes cut from ten other workers, an `INSERT` of one row took 102 s.
 
-**Cause.** `delivery/spread` asks each other host in turn, for 3 s, and does so three times over.
+**Cause.** `delivery/spread` asked each other host in turn, for 3 s, and did so three times over.
 
-**Test.** tests/defects/test_cuts_between_workers.py, `JN04`.
+**Fix.** The third home fetches its copy [through a coordinator](../detours.md). Where it cannot, an output that two workers have been unable to fetch is offered to no more, provided that it is on enough hosts and zones.
 
-**Open.**
+**Cost.** Such a write has two copies until repair makes the third.
+
+**Test.** `JN04` in tests/defects/test_cuts_between_workers.py, and `third_copy` in test_detours.py.

@@ -1,15 +1,15 @@
-# KD02: rows that were given up kept their dead worker
+# KD02: a retired worker stayed for rows that were given up, and then left with ones that were not
 
-**Found by.** A model tester of the fixes for taking changes back.
+**Found by.** A model tester of the fixes for taking changes back. The second half was the first fix's known cost.
 
-**How it showed.** The only holder of some rows died. It was retired, and the rows were given up. It then stayed in the cluster for as long as versions are kept, which is a day. Meanwhile the status said that repair was waiting for a worker, and a query or a `RESTORE` of the earlier version waited. The last release lets it go with the history, and fails both.
+**How it showed.** The only holder of some rows died. It was retired, and the rows were given up. It then stayed in the cluster for as long as versions are kept, which is a day, and a query of the earlier version waited. The first fix let a silent retiring worker leave after 15 times `--away-seconds`. So one that was only paused or cut off left with the last copy of a version, which was lost though the worker came back.
 
-**Promise.** Asking for a version whose files are lost fails with `not_found` (docs/versions.md).
+**Promise.** An earlier version is kept across retirements. Asking for one whose files are lost fails with `not_found` (docs/versions.md).
 
-**Cause.** Files that are given up become files of an earlier version, and `scarce_orphans` in crates/replication/src/upkeep/dismiss.rs keeps a silent worker that may have one.
+**Cause.** Files that are given up become files of an earlier version, and nothing told them from the others. So time stood in for the admin's word.
 
-**Fix.** A retiring worker that is silent stays for the files of earlier versions for at most 15 times `--away-seconds`.
+**Fix.** `lost give-up` forgets the table's versions that need a lost file. A silent retiring worker stays for as long as it may have the last copy of any other. After 15 times `--away-seconds`, one copy elsewhere is enough.
 
-**Cost.** After that it leaves, even with a version's last copy.
+**Cost.** A dead worker that had such a copy stays listed until the version expires or is given up, and a query of that version waits. A version that was given up is refused when it is planned, with the same code, and not in the query's last line.
 
-**Test.** `KD02` in tests/defects/test_taken_back_again.py.
+**Test.** tests/defects/test_last_copies.py, and `a_dead_worker_leaves` in test_taken_back_again.py. That test now expects its `not_found` as a refusal.

@@ -16,6 +16,7 @@ use itertools::Itertools;
 
 use super::Steward;
 use super::repair::View;
+use crate::Replication;
 use crate::copies::Fleet;
 
 /// While only one of several zones answers: all the files that there were when that was found.
@@ -68,6 +69,15 @@ impl<F: Fleet> Steward<'_, F> {
                 Err(Error::transient(Code::TooFewCopies, "rows that are in two zones would be left in one"))
             }
         }
+    }
+}
+
+impl Replication {
+    /// Whether new files can go to only one zone, though they belong in two.
+    pub fn is_down_to_one_zone(&self) -> bool {
+        let snapshot = self.catalog.known();
+        let answering = workers(snapshot.workers.keys(), &snapshot).filter(|it| !self.is_silent(it));
+        has_zones(&snapshot) && !spans_zones(answering)
     }
 }
 

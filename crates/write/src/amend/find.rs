@@ -69,6 +69,8 @@ pub(super) struct Room {
     pub rows: u64,
     /// Of their values.
     pub bytes: u64,
+    /// Whether rows are listed even if they are most of their segment.
+    pub lists_most: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,6 +123,7 @@ struct Sieve {
     key_numbers: Option<KeyNumbers>,
     /// The rows and the bytes that are left.
     room: Option<(AtomicU64, AtomicU64)>,
+    lists_most: bool,
 }
 
 impl Sieve {
@@ -140,8 +143,9 @@ impl Sieve {
             }
             key_numbers = Some(KeyNumbers::of(&values)?);
         }
+        let lists_most = room.is_some_and(|room| room.lists_most);
         let room = room.map(|room| (room.rows.into(), room.bytes.into()));
-        Ok(Self { wanted, whereabouts, key_filter, key_numbers, room })
+        Ok(Self { wanted, whereabouts, key_filter, key_numbers, room, lists_most })
     }
 
     /// The ascending ranges of a segment that are worth testing.
@@ -225,7 +229,7 @@ impl Sieve {
         }
         let id = segment.file_id();
         // A segment that loses most of its rows is better built again at once, than masked and then compacted.
-        let is_most = count > ALWAYS_LISTED.max(segment.live_rows() / 2);
+        let is_most = !self.lists_most && count > ALWAYS_LISTED.max(segment.live_rows() / 2);
         if self.room.as_ref().is_some_and(|(rows_left, _)| is_most || !take(rows_left, count)) {
             let (detail, rows, keys) = (Detail::Count, Vec::new(), Vec::new());
             return Ok(Some((Matches { segment: id, count, detail, rows, keys, bytes: 0 }, Vec::new())));

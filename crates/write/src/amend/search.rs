@@ -27,7 +27,7 @@ use super::keys::{Keys, Whereabouts};
 const BYTES_FOR_EACH_READ: u64 = 16;
 
 /// The most that a search by a condition holds. Beyond it, workers build the new rows from the segments themselves.
-const ROOM: Room = Room { rows: 8 << 20, bytes: 32 << 20 };
+const ROOM: Room = Room { rows: 8 << 20, bytes: 32 << 20, lists_most: false };
 
 /// The wanted rows of a segment that has some.
 pub struct Found {
@@ -107,7 +107,17 @@ impl Search {
 
     /// It then tells only how many rows each segment has.
     pub fn only_counting(self) -> Self {
-        Self { room: Some(Room { rows: 0, bytes: 0 }), ..self }
+        Self { room: Some(Room { rows: 0, bytes: 0, ..ROOM }), ..self }
+    }
+
+    /// From the next look on, it lists the rows that are most of their segment too. Returns whether it has counted some so far.
+    pub fn list_most(&mut self) -> bool {
+        let Some(room) = self.room.as_mut().filter(|room| !room.lists_most) else { return false };
+        room.lists_most = true;
+        let counted = self.found.extract_if(.., |_, it| it.detail == Detail::Count && !it.is_all());
+        let counted = counted.map(|(id, _)| id).collect_vec();
+        self.unexamined.extend(&counted);
+        !counted.is_empty()
     }
 
     fn new(wanted: Wanted, room: Option<Room>) -> Result<Self> {
@@ -340,13 +350,14 @@ impl Search {
         Some(held.fold(self.room?, |left, (_, found)| Room {
             rows: left.rows.saturating_sub(found.rows.len() as u64),
             bytes: left.bytes.saturating_sub(found.bytes),
+            ..left
         }))
     }
 }
 
 impl Room {
     fn shared_by(self, workers: usize) -> Self {
-        Self { rows: self.rows / workers as u64, bytes: self.bytes / workers as u64 }
+        Self { rows: self.rows / workers as u64, bytes: self.bytes / workers as u64, ..self }
     }
 }
 
@@ -382,6 +393,11 @@ fn share_out<'s, 't>(
 }
 
 impl Found {
+    /// Whether every live row of the segment is wanted.
+    pub fn is_all(&self) -> bool {
+        self.count == self.stored.live_rows()
+    }
+
     fn all_of(stored: &Arc<Stored>) -> Self {
         let (rows, keys, bytes) = Default::default();
         let (count, detail) = (stored.live_rows(), Detail::Count);

@@ -9,6 +9,8 @@
 //! | most of the segment | left out of a new segment | in that segment |
 //! | all, of a DELETE | dropped with their segment | |
 //!
+//! While only one zone answers, most of a segment is masked like a few rows.
+//!
 //! A DELETE is made of the table's projections too, in the same entry, if they can tell which rows it is of.
 
 mod attempts;
@@ -27,7 +29,7 @@ use std::sync::Arc;
 use arrow::compute::concat_batches;
 use arrow::datatypes::{Schema, SchemaRef};
 use ballpark_catalog::{Deletion, Snapshot, Table};
-use ballpark_error::Result;
+use ballpark_error::{Code, Error, Result};
 use ballpark_node::until;
 use ballpark_plan::{CorrectionPlan, Rewrite};
 use ballpark_replication::Replication;
@@ -41,7 +43,7 @@ pub(crate) use self::jumps::Rule;
 pub use self::retention::NewestDays;
 use self::rewriting::rewrite_segments;
 use crate::Writes;
-use crate::amend::{Amendment, Basis, Detail, Search, Terms, may_get_rows_back, same_table};
+use crate::amend::{Amendment, Basis, Detail, Found, Search, Terms, may_get_rows_back, same_table};
 use crate::keys::KeyCheck;
 
 /// What else the same change does.
@@ -125,6 +127,10 @@ impl Correcting<'_> {
             if !while_in_reach!(has_client, self.prepare(&basis))? {
                 continue;
             }
+            // Building is how a coordinator finds out that a zone is down.
+            if self.amendment.delivery().fleet().is_down_to_one_zone() && self.spare_other_rows()? {
+                continue;
+            }
             let rows = self.search.count();
             if let Some(grounds) = &mut self.expired
                 && (rows == 0 || !grounds.catch_up(&basis, &self.amendment).await?)
@@ -152,6 +158,16 @@ impl Correcting<'_> {
                 return Ok(done.rows);
             }
         }
+    }
+
+    /// For while new files lie in one zone only. The rows that stay must not be lost with it, so they are not built again, and a
+    /// retention, which nobody waits for, does not even mask their segments. Returns whether the search must look again.
+    fn spare_other_rows(&mut self) -> Result<bool> {
+        if self.expired.is_some() && !self.search.found().values().all(Found::is_all) {
+            let message = "a retention deletes only whole segments while only one zone answers";
+            return Err(Error::transient(Code::TooFewCopies, message));
+        }
+        Ok(self.search.list_most())
     }
 
     /// Brings the search up to the basis, and the amendment up to the search. It may be dropped and called again.

@@ -36,7 +36,7 @@ pub(super) fn builds<F: Fleet>(
     let way = |found: &Found| match found.detail {
         Detail::Values => None,
         Detail::Numbers => Some(Changed::Alone),
-        Detail::Count if rewrite.deletes() && found.count == found.stored.live_rows() => None,
+        Detail::Count if rewrite.deletes() && found.is_all() => None,
         Detail::Count if is_drawn_at_random() => Some(Changed::Apart),
         Detail::Count => Some(Changed::AmongTheRest),
     };
