@@ -1,6 +1,7 @@
 """Loads and corrections go on without a builder, a copy or a reader that is late, and nothing of its work stays."""
 
 import json
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -117,3 +118,24 @@ def test_N18_compaction_goes_on_before_a_disk_that_hangs_counts_as_stuck(faulty:
     assert not disk_faults(cluster), "it waited until the disk was stuck"
     cluster.mend()
     cluster.check(TOTALS)
+
+
+def test_N18_repair_goes_on_before_a_disk_that_hangs_counts_as_stuck(faulty: Faulty) -> None:  # noqa: F811
+    cluster = faulty("--workers 5 --copies 2 --partitions 8 --layout fixed")
+    cluster.load("t", ids(0, 300_000), "--shard-key id")
+    for first in range(4):
+        cluster.load("u", ids(first, first + 1))
+
+    def status() -> dict:
+        return json.load(cluster.http("GET", "/v1/status"))
+
+    # Compaction shows that the first inventories are in.
+    eventually(lambda: any(table["segments"] == 1 for table in status()["tables"]))
+    cluster.harm("worker-1", "hanging")
+    # The next are due within 5 s.
+    time.sleep(7)
+    cluster.run("retire", "worker-4")
+
+    eventually(lambda: "repairing" in cluster.log("coordinator-0"), seconds=90)
+    assert not disk_faults(cluster), "it waited until the disk was stuck"
+    cluster.mend()

@@ -3,9 +3,9 @@
 //! Workers need each other for masks, partners, side files, shuffles, merge trees and copies. A cut between them would
 //! need a cure in each of those, so it is cured here, below all of them.
 //!
-//! When a node falls silent, its link asks the relays whether they hear it. If one does, a pulse races on a new direct
-//! connection against one through that relay, and the link takes the winner's way. A node that is dead, paused or slow is
-//! no quicker through a relay, so only a broken path leads to a detour. While a detour is in use the direct way is tried
+//! When a node falls silent, its link asks the relays whether they hear it. If one does, a pulse on a new connection by the
+//! present way races against one through that relay, and the link takes the winner's way. A node that is dead, paused or slow is
+//! no quicker by another way, so only a broken path is left. While a detour is in use the direct way is tried
 //! every few seconds, and taken again as soon as it answers.
 //!
 //! Only workers have relays. A coordinator that is cut off sends its clients to another.
@@ -26,7 +26,7 @@ use crate::link::Link;
 use crate::relay::{self, Hears};
 use crate::{Backoff, Credentials, Peers, wire};
 
-/// The direct way wins a race unless it is slower by this much.
+/// The present way wins a race unless it is slower by this much.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// Enough for two handshakes between continents.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -66,37 +66,49 @@ async fn leave_broken_ways(link: &Link, peers: impl Fn() -> Option<Peers>) {
             continue;
         }
         let Some(peers) = peers() else { return };
-        if link.may_dial() {
-            let relay = best_relay(link, peers).await;
-            if link.is_known_silent() && relay != link.way.borrow().relay {
-                let old = turn(link, Way { relay, ..Way::default() });
-                old.abandoned.cancel();
-            }
+        if link.may_dial()
+            && let Some(way) = better_way(link, &peers).await
+            && link.is_known_silent()
+        {
+            turn(link, way).abandoned.cancel();
         }
         sleep(pauses.next_pause()).await;
     }
 }
 
-/// `None` unless the node answers sooner through one than directly.
-async fn best_relay(link: &Link, peers: Peers) -> Option<String> {
-    let hears = Hears(link.address().into());
-    let ask = async |relay: &String| (peers.call(relay, &hears).await == Ok(true)).then(|| relay.clone());
-    let mut asked: FuturesUnordered<_> =
-        peers.relays().iter().filter(|relay| !peers.is_silent(relay)).map(ask).collect();
-    let relay = loop {
-        if let Some(relay) = asked.next().await? {
-            break relay;
-        }
-    };
-    let by_detour = async {
+/// One by which the node answers sooner than on a new connection by the link's own way.
+async fn better_way(link: &Link, peers: &Peers) -> Option<Way> {
+    let own = link.way.borrow().relay.clone();
+    let mut rivals = Vec::from_iter(own.is_some().then_some(None));
+    rivals.extend(another_relay(link, peers, own.as_ref()).await.map(Some));
+    if rivals.is_empty() {
+        return None;
+    }
+    let race = async |relay: Option<String>| {
         sleep(HEAD_START).await;
-        answers(link, Some(relay.clone())).await
+        answers(link, relay.clone()).await.then(|| Way { relay, ..Way::default() })
     };
     tokio::select! {
         biased;
-        true = answers(link, None) => None,
-        true = by_detour => Some(relay),
+        true = answers(link, own) => None,
+        Some(way) = first_of(rivals.into_iter().map(race).collect()) => Some(way),
         else => None,
+    }
+}
+
+/// The first to say that it hears the node.
+async fn another_relay(link: &Link, peers: &Peers, own: Option<&String>) -> Option<String> {
+    let hears = Hears(link.address().into());
+    let ask = async |relay: &String| (peers.call(relay, &hears).await == Ok(true)).then(|| relay.clone());
+    let others = peers.relays().iter().filter(|&relay| Some(relay) != own && !peers.is_silent(relay));
+    first_of(others.map(ask).collect()).await
+}
+
+async fn first_of<T>(mut tries: FuturesUnordered<impl Future<Output = Option<T>>>) -> Option<T> {
+    loop {
+        if let Some(found) = tries.next().await? {
+            return Some(found);
+        }
     }
 }
 

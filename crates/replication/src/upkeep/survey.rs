@@ -18,6 +18,7 @@ use crate::copies::{Fleet, Inventory, Stamp, TakeInventory};
 
 const LEAST_PERIOD: Duration = Duration::from_secs(5);
 const PERIOD_FOR_EACH_WORKER: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(2);
 const INVENTORIES_AT_ONCE: usize = 32;
 /// How long a worker that takes no copy is offered no more: at first, and once it has failed again and again, or is full.
 const PASSED_OVER_FOR: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
@@ -231,7 +232,19 @@ impl<F: Fleet> Steward<'_, F> {
     }
 
     async fn sight(&self, worker: &Worker, listed: &[SegmentId], version: u64) {
-        let reply = self.fleet.call(worker, &TakeInventory).await;
+        let answered = self.survey.lock().workers.get(&worker.name).and_then(|seen| seen.answered);
+        let until_its_disk_lags = async {
+            self.fleet.sleep(PATIENCE).await;
+            while !self.fleet.disk_lags(worker).await {
+                self.fleet.sleep(PATIENCE).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = self.fleet.call(worker, &TakeInventory) => reply,
+            // Repair waits for the survey. The last inventory will do until the disk answers, or counts as stuck.
+            () = until_its_disk_lags, if answered.is_some_and(|(_, joined)| joined == worker.joined) => return,
+        };
         let now = self.fleet.now();
         let mut survey = self.survey.lock();
         let sighting = survey.workers.entry(worker.name.clone()).or_default();
