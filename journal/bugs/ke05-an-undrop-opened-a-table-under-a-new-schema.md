@@ -8,6 +8,8 @@
 
 **Cause.** `require_nothing_opened` in crates/catalog/src/exposure.rs compares the name with itself, under the grants of the present.
 
-**Fix.** Open.
+**Fix.** Before a schema is created or restored, each such dropped table's name is given the readers that it has as its own, if the schema's would be more (`keeping_dropped_out_of`).
+
+**Cost.** A new table of that very name starts with those readers too.
 
 **Test.** `KE05` in tests/defects/test_dotted_names.py.

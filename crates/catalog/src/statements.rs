@@ -3,6 +3,7 @@
 //! A repeat cannot be planned first: what it names may have been renamed or dropped since, by itself or by others. So the
 //! statement's own entry begins with a [`StatementRecord`], which is found by the id, the user and the text.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use ballpark_error::{Code, Error, Result};
@@ -99,14 +100,30 @@ pub struct SavedStatement {
     outcome: String,
 }
 
+/// In the place of a key.
+const NONE_SINCE: &str = "none since";
+
 impl SavedStatement {
+    /// Comes before a table's own. Those that have changed it since the backup are taken back with it, and so may run again.
+    pub fn none_since_backup_of(table: &str) -> Self {
+        Self { key: NONE_SINCE.into(), subject: Subject::Table(table.into()), outcome: String::new() }
+    }
+
+    /// One that found nothing to do names its table only in its outcome.
+    pub fn is_about(&self, table: &str) -> bool {
+        let in_outcome = self.outcome.strip_prefix("there is no ").or(self.outcome.strip_suffix(" exists"));
+        self.subject.name().or(in_outcome) == Some(table)
+    }
+
     fn key(&self) -> Option<(u128, u128)> {
         let (id, text) = self.key.split_once(' ')?;
         u128::from_str_radix(id, 16).ok().zip(u128::from_str_radix(text, 16).ok())
     }
 
     pub(crate) fn check(&self) -> Result<()> {
-        self.key().map(drop).ok_or_else(|| Error::user(Code::BadBackup, "the id of a statement is damaged"))
+        (self.key == NONE_SINCE || self.key().is_some())
+            .then_some(())
+            .ok_or_else(|| Error::user(Code::BadBackup, "the id of a statement is damaged"))
     }
 }
 
@@ -132,6 +149,15 @@ impl Statements {
 
     /// Those that are there already stay as they are.
     pub fn restore(&mut self, saved: &[SavedStatement], version: u64) {
+        let restored = HashSet::<_>::from_iter(
+            saved.iter().filter(|it| it.key == NONE_SINCE).map(|it| it.subject.name()),
+        );
+        // A DROP that was sent again would take the restored table.
+        retain(&mut self.0, |_, done| {
+            !restored.contains(&done.subject.name())
+                || done.subject.is_rows()
+                || done.outcome.starts_with("dropped")
+        });
         for (key, it) in saved.iter().filter_map(|it| Some((it.key()?, it))) {
             let done =
                 Done { subject: it.subject.clone(), table_id: None, version, outcome: it.outcome.clone() };

@@ -50,6 +50,7 @@ mod query;
 mod recursion;
 mod reduction;
 mod repeats;
+mod retries;
 mod rules;
 mod scalar;
 mod scopes;

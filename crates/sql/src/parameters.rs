@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::ops::ControlFlow;
+use std::sync::LazyLock;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_catalog::Snapshot;
@@ -17,6 +18,7 @@ use datafusion::sql::sqlparser::ast::{
     OnConflict, OnConflictAction, OnInsert, SetExpr, TableFactor, TableObject, UpdateTableFromKind, Value,
 };
 use itertools::{Either, Itertools};
+use regex::Regex;
 
 use crate::dialect::{OF_DOUBLES, operand_groups, type_of};
 use crate::times::{has_zone, unnested};
@@ -40,6 +42,7 @@ impl ParameterType {
 
 /// By each parameter's name, such as `$1`. One whose place says nothing of its type is left out.
 pub fn parameter_types(sql: &str, snapshot: &Snapshot) -> Result<HashMap<String, ParameterType>> {
+    let sql = &moment_of_restore(sql).unwrap_or_else(|| sql.into());
     let (statement, mut types, mut casts) = (parse::as_written(sql)?, HashMap::new(), Vec::new());
     _ = visit_expressions(&statement, |expr| {
         if let ast::Expr::Cast { expr, data_type, .. } = expr
@@ -75,6 +78,17 @@ pub fn parameter_types(sql: &str, snapshot: &Snapshot) -> Result<HashMap<String,
         }
     }
     Ok(types)
+}
+
+/// The parser knows no RESTORE. This is a query of its one value.
+fn moment_of_restore(sql: &str) -> Option<String> {
+    static RESTORE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?is)^\s*restore\s.*?\sto\s+(version|timestamp)\s+as\s+of\b(.*?);?\s*$")
+            .expect("the pattern is valid")
+    });
+    let (_, [kind, value]) = RESTORE.captures(sql)?.extract();
+    let to = if kind.eq_ignore_ascii_case("version") { "BIGINT" } else { "TIMESTAMPTZ" };
+    Some(format!("SELECT CAST(({value}\n) AS {to})"))
 }
 
 /// The functions that take whole numbers, each with the place of one.

@@ -177,6 +177,11 @@ impl Run {
             Write::Define { change: Change::ReplaceTable(it), .. } => {
                 Lasting::Define(Change::ReplaceTable(self.of_shared_table(it).await?.into()))
             }
+            Write::Define { change: Change::CreateView { name, view, or_replace }, .. }
+                if let Some(view) = engine.without_former_groups(view, &self.snapshot) =>
+            {
+                Lasting::Define(Change::CreateView { name: name.clone(), view, or_replace: *or_replace })
+            }
             Write::Define { change, .. } => Lasting::Define(change.clone()),
             Write::PrimaryKey { table, key } if let Some(draft) = own_draft => {
                 let becomes =

@@ -1,8 +1,9 @@
 //! Asking the provider again about those who have signed in here, so that they lose a group or their sessions without another sign-in.
 //!
 //! That takes a refresh token, which is kept only in this coordinator's memory. A provider refuses one alike for a user who is
-//! disabled and for one who has merely logged out of it. So a refusal ends their sessions, which only the latter can replace, and
-//! leaves their views alone. Each session is revoked singly, since a later sign-in at another coordinator may be what caused the refusal.
+//! disabled and for one who has merely logged out of it. So a refusal ends their sessions and suspends the groups that their
+//! views lend by, and only the latter can sign in again. A later sign-in at another coordinator may be what caused the refusal. So each
+//! session is revoked singly, and every renewal that succeeds gives the views their groups back.
 //!
 //! A session that nobody can ask about, since it has no refresh token or its coordinator has restarted, ends with its ID token.
 
@@ -52,7 +53,7 @@ pub struct Renewal {
 enum Answer {
     Refusal,
     Groups(Box<Caller>),
-    NoWordOfGroups,
+    NoWordOfGroups(Box<Caller>),
 }
 
 impl Renewal {
@@ -77,12 +78,15 @@ pub struct Renewals {
     last: Mutex<HashMap<String, Renewal>>,
     /// The catalog is to have these among its revocations, until they have expired.
     refused: Mutex<Sessions>,
+    /// The users whose views have yet to be told of a refusal.
+    unvouched: Mutex<HashSet<String>>,
     /// Stands for this process among the revocations, once the coordinator has started again.
     pub(super) run: OnceLock<String>,
 }
 
 impl Renewals {
     pub fn keep(&self, user: &Caller, renewal: Option<Renewal>, session: String, life: Duration) {
+        self.unvouched.lock().remove(&user.name);
         let (Some(renewal), now, mut last) = (renewal, Instant::now(), self.last.lock()) else { return };
         let mut sessions = last.remove(&user.name).map(|it| it.sessions).unwrap_or_default();
         sessions.retain(|_, until| now < *until);
@@ -92,6 +96,17 @@ impl Renewals {
 }
 
 impl Oidc {
+    /// Learns whether its renewals tell the groups, while those are still known. Only then can one with none mean their loss.
+    pub(super) async fn try_renewal(&self, claims: &Value, renewal: &mut Renewal) {
+        if let Some(user) = self.identity(claims).ok().filter(|it| !it.groups.is_empty())
+            && let Err(error) = self.ask_again(&user.name, renewal).await
+        {
+            tracing::info!(user = user.name, %error, "the provider has not renewed a sign-in");
+            // A session that ends too soon is the lesser harm.
+            renewal.has_given_groups = true;
+        }
+    }
+
     async fn ask_again(&self, user: &str, renewal: &mut Renewal) -> Result<Answer> {
         let provider = self.discover().await?;
         let grant = vec![("grant_type", "refresh_token"), ("refresh_token", &renewal.refresh_token)];
@@ -102,20 +117,25 @@ impl Oidc {
         if let Some(next) = tokens["refresh_token"].as_str() {
             renewal.refresh_token = next.into();
         }
-        renewal.answered = Instant::now();
-        // A renewal need have no ID token, and the groups are then asked for apart.
-        let claims = match tokens["id_token"].as_str() {
+        // A renewal need have no ID token, nor repeat the name. The groups are then asked for apart.
+        let mut claims = match tokens["id_token"].as_str() {
             Some(token) => self.verify(token, &provider).await?,
-            None => json!({ "sub": renewal.subject, &self.options.name_claim: user, "email_verified": true }),
+            None => json!({ "sub": renewal.subject }),
         };
-        let claims = self.with_user_info(claims, &tokens, &provider).await?;
-        let identity = self.identity(&claims)?;
-        if identity.name != user {
-            return Ok(Answer::Refusal);
+        for (claim, as_before) in [(&*self.options.name_claim, json!(user)), ("email_verified", json!(true))]
+        {
+            if claims[claim].is_null() {
+                claims[claim] = as_before;
+            }
         }
+        let claims = self.with_user_info(claims, &tokens, &provider).await?;
+        renewal.answered = Instant::now();
+        let identity =
+            self.identity(&claims).ok().filter(|it| it.name == user && claims["sub"] == renewal.subject);
+        let Some(identity) = identity else { return Ok(Answer::Refusal) };
         renewal.has_given_groups |= !claims[&self.options.groups_claim].is_null();
         let is_told = renewal.has_given_groups && !self.has_untold_groups(&claims);
-        Ok(if is_told { Answer::Groups(identity.into()) } else { Answer::NoWordOfGroups })
+        Ok(if is_told { Answer::Groups(identity.into()) } else { Answer::NoWordOfGroups(identity.into()) })
     }
 }
 
@@ -152,7 +172,19 @@ impl Gateway {
                 Ok(()) => renewals.refused.lock().retain(|id, _| !expired.contains(id)),
                 Err(error) => tracing::debug!(%error, "cannot tell the catalog of ended sessions yet"),
             }
+            if let Err(error) = self.suspend_unvouched(renewals).await {
+                tracing::debug!(%error, "cannot tell the catalog of the views of ended sessions yet");
+            }
         }
+    }
+
+    async fn suspend_unvouched(&self, renewals: &Renewals) -> Result<()> {
+        let users = renewals.unvouched.lock().clone();
+        for user in users {
+            self.coordinator.suspend_groups(&user, &self.tokens_in_force()?.users).await?;
+            renewals.unvouched.lock().remove(&user);
+        }
+        Ok(())
     }
 
     async fn keep_renewing(&self, oidc: &Oidc) -> Infallible {
@@ -178,10 +210,11 @@ impl Gateway {
             Err(_) if renewal.answered.elapsed() > LONGEST_SILENCE => Ok(Answer::Refusal),
             answer => answer,
         };
+        let mut groups = had.clone();
         if let Ok(Answer::Groups(identity)) = &answer {
-            renewal.groups.retain(|group| identity.groups.contains(group));
+            groups.retain(|group| identity.groups.contains(group));
         }
-        let groups = renewal.groups.clone();
+        let asked = renewal.asked;
         {
             let mut renewals = oidc.renewals.last.lock();
             match (renewals.get_mut(&user).filter(|it| it.asked == last_asked), &answer) {
@@ -193,6 +226,7 @@ impl Gateway {
                         "the provider has refused a renewal, so the user must sign in again"
                     );
                     renewals.remove(&user);
+                    oidc.renewals.unvouched.lock().insert(user);
                     return oidc.renewals.refused.lock().extend(renewal.sessions);
                 }
                 (Some(kept), _) => *kept = renewal,
@@ -207,12 +241,19 @@ impl Gateway {
                         usize::MAX,
                     ) =>
             {
-                self.heed_provider(oidc, &Caller { groups, ..*identity }).await
+                self.heed_provider(oidc, &Caller { groups: groups.clone(), ..*identity }).await
+            }
+            Ok(Answer::Groups(identity) | Answer::NoWordOfGroups(identity)) => {
+                let author = Caller { groups: groups.clone(), ..*identity };
+                async { self.coordinator.resume_groups(&author, &self.tokens_in_force()?.users).await }.await
             }
             answer => answer.map(drop),
         };
-        if let Err(error) = outcome {
-            tracing::info!(user, %error, "the provider has not told a user's present groups");
+        // Until the catalog has been told of a loss, each answer must show it anew.
+        match (outcome, oidc.renewals.last.lock().get_mut(&user).filter(|it| it.asked == asked)) {
+            (Err(error), _) => tracing::info!(user, %error, "a user's present groups are not known"),
+            (Ok(()), Some(kept)) => kept.groups = groups,
+            (Ok(()), None) => {}
         }
     }
 

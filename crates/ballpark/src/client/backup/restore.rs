@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::{
-    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
-    staging_name, tombstones_name, tombstones_owner, tombstones_staging_key,
+    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, SavedStatement, View, is_staging,
+    require_table_name, staging_name, tombstones_name, tombstones_owner, tombstones_staging_key,
 };
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, Loaded, Publish, ReceiptsToRestore, ViewsToRestore,
@@ -245,14 +245,14 @@ async fn restore_from(
         );
     }
     progress.note(client, &identity).await?;
-    statements
-        .retain(|it| names.is_empty() || names.iter().any(|name| it.subject.name() == Some(name.as_str())));
+    statements.retain(|it| names.is_empty() || names.iter().any(|name| it.is_about(name)));
+    statements.splice(..0, due.iter().map(|name| SavedStatement::none_since_backup_of(name)));
     for some in statements.chunks(STATEMENTS_AT_ONCE) {
         client.put(&["statements"], &some.to_vec()).await?;
     }
     let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
-        held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
+        held = client.put(&["access", "placeholders"], &views).await?.json()?;
     }
     for table in &tables {
         let definition = &table.definition;
@@ -450,18 +450,23 @@ async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()>
 }
 
 /// A backup may be made after the table has lost the rows of its counted day, and before its retention has seen that. To confirm
-/// the day then would confirm the last one before it that has rows, however far back.
+/// the day then would confirm the last one before it that has rows, however far back. An unconfirmed day is given only if no row
+/// precedes it, and then only holds the count back.
 async fn day_to_confirm<'a>(client: &Client, table: &'a BackedUpTable) -> Result<Option<&'a String>> {
     let definition = &table.definition;
-    let Some((day, column)) = table.newest_day.as_ref().zip(definition.time_column) else {
+    let day = table.newest_day.as_ref().or(table.unconfirmed_day.as_ref());
+    let Some((day, column)) = day.zip(definition.time_column) else {
         return Ok(table.newest_day.as_ref());
     };
     let days = format!("CAST({} AS DATE)", quoted(definition.schema.field(column).name()));
     let (name, date, gap) =
         (quoted(&definition.name), format!("DATE '{}'", day.replace('\'', "''")), table.max_gap());
-    let sql = format!(
-        "SELECT 1 FROM {name} WHERE {days} <= {date} HAVING MAX({days}) < {date} - INTERVAL '{gap} days'"
-    );
+    let sql = match table.newest_day {
+        Some(_) => format!(
+            "SELECT 1 FROM {name} WHERE {days} <= {date} HAVING MAX({days}) < {date} - INTERVAL '{gap} days'"
+        ),
+        None => format!("SELECT 1 FROM {name} WHERE {days} <= {date} LIMIT 1"),
+    };
     let is_stale =
         client.query(Query::new(sql)).try_fold(false, async |_, last| Ok(!last.rows.is_empty())).await?;
     Ok(Some(day).filter(|_| !is_stale))
@@ -610,7 +615,7 @@ fn pieces_of(files: &BTreeMap<String, String>) -> Vec<BTreeMap<String, String>> 
 }
 
 async fn close_views(client: &Client, views: ViewsToRestore) -> Result<BTreeSet<String>> {
-    client.put(&["access", "views"], &views).await?.json().await.map_err(Error::bug)
+    client.put(&["access", "views"], &views).await?.json()
 }
 
 fn warn_closed(views: BTreeSet<String>, why: &str) {

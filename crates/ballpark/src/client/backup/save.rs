@@ -278,7 +278,7 @@ async fn have_workers_copy(
             ids: some.iter().map(|(id, _)| id.to_string()).collect(),
         };
         let reply = client.put(&["backup", &backup.snapshot.to_string()], &order).await?;
-        let mut failures: BTreeMap<String, Error> = reply.json().await.map_err(Error::bug)?;
+        let mut failures: BTreeMap<String, Error> = reply.json()?;
         bar.inc(some.len() as u64);
         let failure = |(id, table): &&(SegmentId, &String)| {
             Some((String::clone(table), failures.remove(&id.to_string())?))
