@@ -121,6 +121,7 @@ def until_it(query, condition):
 
 
 @pytest.mark.parametrize("total", ["SUM(x)", "SUM(DISTINCT x)"])
+@pytest.mark.slow
 def test_with_no_detour_a_query_says_that_it_waits_and_holds_up_no_other_table(wired, total):  # noqa: F811
     cluster, network = wired("--workers 4 --copies 2 --partitions 8 --layout fixed")
     for table in ("events", "others"):
@@ -139,6 +140,7 @@ def test_with_no_detour_a_query_says_that_it_waits_and_holds_up_no_other_table(w
         query.check()
 
 
+@pytest.mark.slow
 def test_with_no_detour_a_query_that_needs_all_its_workers_waits_for_them(wired):  # noqa: F811
     limits = [
         f"--{role}-flag=--exact-{limit}" for role in ["worker", "coordinator"] for limit in ["memory=64", "spill=16"]
@@ -156,6 +158,7 @@ def test_with_no_detour_a_query_that_needs_all_its_workers_waits_for_them(wired)
     query.check()
 
 
+@pytest.mark.slow
 def test_with_no_detour_a_write_soon_does_without_its_third_copy(wired):  # noqa: F811
     cluster, network = wired("--workers 12 --partitions 2 --layout fixed")
     cluster.sql("CREATE TABLE t (id BIGINT)")

@@ -103,6 +103,7 @@ def test_N18_a_correction_waits_only_once_for_a_disk_that_hangs(faulty: Faulty) 
     pytest.fail("no build was repeated")
 
 
+@pytest.mark.slow
 def test_N18_compaction_goes_on_before_a_disk_that_hangs_counts_as_stuck(faulty: Faulty) -> None:  # noqa: F811
     cluster = faulty("--workers 3 --copies 3 --partitions 1 --layout fixed")
 
@@ -120,6 +121,7 @@ def test_N18_compaction_goes_on_before_a_disk_that_hangs_counts_as_stuck(faulty:
     cluster.check(TOTALS)
 
 
+@pytest.mark.slow
 def test_N18_repair_goes_on_before_a_disk_that_hangs_counts_as_stuck(faulty: Faulty) -> None:  # noqa: F811
     cluster = faulty("--workers 5 --copies 2 --partitions 8 --layout fixed")
     cluster.load("t", ids(0, 300_000), "--shard-key id")
