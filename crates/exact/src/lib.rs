@@ -36,6 +36,7 @@ mod query;
 mod scan;
 mod spool;
 mod steps;
+mod unpaired;
 
 use std::sync::Arc;
 
