@@ -182,9 +182,9 @@ impl Writes {
                 let Some(day) = day? else { return Ok(0) };
                 let Some(limit) = expiry.rule.limit(day) else { return Ok(0) };
                 match self.expire_where(expiry.before(limit), table, &expiry, day).await {
-                    // Whole files go without a mask, which makes room for one.
+                    // Whole files go without a mask, which makes room for one, and needs no second zone.
                     Err(error)
-                        if error.code == Code::DiskFull
+                        if [Code::DiskFull, Code::TooFewCopies].contains(&error.code)
                             && let Some(days) = run_of_whole_files(limit, table) =>
                     {
                         self.expire_where(on_days(&expiry.column, days), table, &expiry, day).await
