@@ -16,7 +16,9 @@ The coordinator refuses the load if such a row would replace one that equals non
 | Refuse only the record that leaves the key | As it was. The other row is gone by then. |
 | Read the source's key from Kafka's keys | Not built. The usual dumps lack them. |
 
-**What is left.** Records with no `txId`, and rows that no loaded column tells apart.
+Records of PostgreSQL or Oracle that have no `txId` count as one transaction that may go on. So every insertion of theirs that meets another row is refused, which no other source needs: its key holds after each record.
+
+**What is left.** Records with no `source` at all, which are not Debezium's own, and often use `c` for any upsert. And rows that no loaded column tells apart: a second such row is, byte for byte, the first one delivered twice, and its deletion too.
 
 **Tests.** Those of these ids, and tests/defects/test_unasked_erasures.py. Two tests expected the first half of a cut transaction to load, which is this loss:
 `test_an_exchange_of_keys_that_is_cut_in_two_loses_no_row` and `test_a_row_that_took_a_key_in_an_earlier_load_is_not_deleted`. They now expect its refusal too, and keep their other checks.

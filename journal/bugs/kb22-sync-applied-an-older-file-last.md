@@ -10,8 +10,8 @@
 
 **Fix.** A feed is listed twice, and the second listing is cut after the last name of the first. All files before that one were there when the second began. Refusing a file that comes after a later name would have stopped feeds with a folder for each partition.
 
-**Cost.** One more listing at each look.
+A feed may be in order only within each partition's folder, and the folders before the last are still written during the second listing. So while a listing brings a new file, another follows, cut in the same way within each folder of the next level.
 
-**Left.** In such a feed the folders before the last are still written during the second listing, and the race remains there. A version column ends it.
+**Cost.** One more listing at each look, and at most one for each level of folders.
 
-**Test.** `KB22` in tests/defects/test_connectors.py.
+**Test.** `KB22` in tests/defects/test_connectors.py, and the unit test in sync.rs. The race among several folders has not been made to show.

@@ -17,6 +17,8 @@ from urllib.parse import urlsplit
 
 PASS_OVER_SECONDS = 20
 COMMIT_POLL_SECONDS = 0.25
+SENT_AT_ONCE = 64 << 10
+KEEPALIVE = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 4}
 
 
 class Error(Exception):
@@ -44,6 +46,28 @@ class Interrupted(KeyboardInterrupt):
             False: "the statement was cancelled, and changed nothing",
             None: "it may have taken effect, so look before you run it again",
         }[self.committed]
+
+
+class NotConnected(ConnectionError):
+    """Nothing of the request has been sent."""
+
+
+def _open(connection: HTTPConnection) -> None:
+    try:
+        connection.connect()
+    except OSError as cause:
+        raise NotConnected(str(cause)) from cause
+    # A firewall may forget a connection that waits for its reply, and tell neither end.
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in KEEPALIVE.items():
+        if hasattr(socket, option):
+            connection.sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), value)
+
+
+def _in_pieces(body: Iterable[bytes]) -> Iterator[memoryview]:
+    """A socket's timeout is for the whole of one sending, however steadily it goes."""
+    for whole in map(memoryview, body):
+        yield from (whole[start : start + SENT_AT_ONCE] for start in range(0, len(whole), SENT_AT_ONCE))
 
 
 def _refusal(reply: HTTPResponse) -> Exception:
@@ -96,6 +120,7 @@ class Coordinators:
         """
         connection = self._connect(url, patience)
         try:
+            _open(connection)
             # A refusal may come before the body has all been sent, and says more than a broken pipe does.
             with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 headers = {
@@ -103,7 +128,8 @@ class Coordinators:
                     "Accept": "application/vnd.ballpark.arrow",
                 }
                 method = method or ("GET" if body is None else "POST")
-                connection.request(method, urlsplit(url).path.rstrip("/") + path, body, headers)
+                sent = body if body is None or isinstance(body, bytes) else _in_pieces(body)
+                connection.request(method, urlsplit(url).path.rstrip("/") + path, sent, headers)
             with self._slow_reply(connection, url, patience) if slow else connection.getresponse() as reply:
                 if reply.status != 200:
                     raise _refusal(reply)
@@ -144,7 +170,8 @@ class Coordinators:
                 while not wait([reading], timeout=1).done:
                     self._require_alive(url, patience)
             except BaseException:
-                link.shutdown(socket.SHUT_RDWR)
+                with suppress(OSError):
+                    link.shutdown(socket.SHUT_RDWR)
                 raise
         # A reply that closes the connection has taken the socket with it.
         with suppress(OSError):

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Code, Error, Result};
-use ballpark_storage::SegmentId;
+use ballpark_storage::{SegmentId, primary_key};
 use imbl::{HashMap, OrdMap};
 use itertools::Itertools;
 use postcard::ser_flavors::Size;
@@ -510,6 +510,10 @@ impl History {
             loaded: Vec::new(),
         };
         entry.change.parts().iter().for_each(|part| self.take_in(part, &mut made));
+        // Up to format 18 no entry says which changes its upsert passed over, so they may be any.
+        if format_of(record) <= 18 && entry.change.parts().iter().any(may_be_an_upsert) {
+            self.take_in(&Change::PassOver { keys: Vec::new() }, &mut made);
+        }
         Arc::make_mut(&mut made.snapshot).keep_past(&before, &entry.change, stamp, format_of(record));
         if entry.change.parts().iter().any(may_end_a_table)
             || made.snapshot.tables.len() < before.tables.len()
@@ -835,6 +839,10 @@ fn left_projections<'a>(
         .chain(replaced.into_iter().copied().filter(|&id| after.segment(id).is_none()))
 }
 
+fn may_be_an_upsert(change: &Change) -> bool {
+    matches!(change, Change::Write(it) if it.rewrite.is_none() && !primary_key(&it.table.schema).is_empty())
+}
+
 /// A record is its format (4 bytes), the checksum of the rest (8 bytes), and the value in postcard.
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok(record_of(&postcard::to_stdvec(value).map_err(Error::bug)?))
@@ -851,7 +859,8 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
 pub(crate) fn encode_checkpoint(snapshot: &Snapshot, lasting: &Lasting) -> Result<Vec<u8>> {
     let Snapshot { replicas, stashed_history, reckonings, people, access, past, .. } = snapshot;
     let since_18 = (snapshot.saved_masks(), &access.writers, snapshot.saved_zones(), &access.schemas);
-    let since_19 = (past.notes(), &lasting.descent, &lasting.statements);
+    let since_19 =
+        (past.notes(), &lasting.descent, &lasting.statements, &past.renamings, past.former_readers());
     compressed(&(snapshot, lasting, replicas, stashed_history, reckonings, people, since_18, past, since_19))
 }
 
@@ -898,6 +907,12 @@ fn decode_checkpoint(record: &[u8]) -> Result<(Snapshot, Lasting)> {
         snapshot.past.restore_notes(take(&mut rest)?);
         lasting.descent = take(&mut rest)?;
         lasting.statements = take(&mut rest)?;
+    }
+    if format >= 19 && !rest.is_empty() {
+        snapshot.past.renamings = take(&mut rest)?;
+        snapshot.past.restore_former_readers(take(&mut rest)?);
+    } else {
+        snapshot.past.renamings.forget_up_to(snapshot.version);
     }
     Ok((snapshot, lasting))
 }

@@ -5,6 +5,8 @@ use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator, Value,
 };
 
+use itertools::Itertools;
+
 use super::instants::{AN_INSTANT, AT_UTC, IN_UTC, no_instant};
 use super::shorthand::{fill, label, text_of};
 use crate::dialect::check_interval;
@@ -52,7 +54,12 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         }
         Expr::Interval(Interval { value, leading_field, .. }) => {
             let Expr::Value(value) = &mut **value else { return Ok(()) };
-            let text = value.value.clone().into_string().unwrap_or_else(|| value.to_string());
+            let mut text = value.value.clone().into_string().unwrap_or_else(|| value.to_string());
+            let unit = leading_field.as_ref().map(ToString::to_string).unwrap_or_default();
+            if let Some(months) = quarters_in_months(&format!("{text} {unit}")) {
+                (value.value, *leading_field, text) =
+                    (Value::SingleQuotedString(months.clone()), None, months);
+            }
             // The bound of a RANGE takes only this spelling.
             if matches!(value.value, Value::Number(..)) && leading_field.is_some() {
                 value.value = Value::SingleQuotedString(text.clone());
@@ -73,6 +80,13 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         *expr = spelled;
     }
     Ok(())
+}
+
+/// Arrow knows no quarters.
+fn quarters_in_months(span: &str) -> Option<String> {
+    let (count, unit) = span.split_whitespace().collect_tuple()?;
+    let months = count.parse::<i32>().ok()?.checked_mul(3)?;
+    ["quarter", "quarters"].contains(&&*unit.to_lowercase()).then(|| format!("{months} months"))
 }
 
 fn in_zone(time: &Expr, zone: &Expr) -> Option<Expr> {

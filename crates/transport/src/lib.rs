@@ -37,7 +37,7 @@ pub use backoff::Backoff;
 pub use budget::{Budget, Extra};
 pub use credentials::Credentials;
 pub use judge::{Judge, Showing};
-pub use lease::Lease;
+pub use lease::{Lease, awake_for};
 pub use link::Traffic;
 pub use peers::Peers;
 pub use pulses::start_pulse_thread;

@@ -17,6 +17,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{HeaderMap, HeaderValue};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::update::{Failure, Query, State, Update};
@@ -24,6 +25,8 @@ use crate::local::Embedded;
 
 /// A live coordinator writes at least once a second.
 const SILENCE: Duration = Duration::from_millis(1500);
+/// The rest of a reply that has begun is already on its way.
+const SILENCE_IN_A_REPLY: Duration = Duration::from_secs(10);
 /// A coordinator that takes longer to show that it is alive is not given a query, which would wait out a silence.
 pub(super) const GLANCE: Duration = Duration::from_millis(300);
 /// How long work that has begun waits for some coordinator to carry it on.
@@ -215,18 +218,18 @@ impl Client {
 
     /// The nodes, the tables and their copies, and the running queries that this token may see.
     pub(crate) async fn status(&self) -> Result<ballpark_server::Status> {
-        self.ask_any(Method::GET, &["status"]).await?.json().await.map_err(Error::bug)
+        self.ask_any(Method::GET, &["status"]).await?.json()
     }
 
     /// What the table that a user names so is stored as, or would be.
     pub(super) async fn stored_name(&self, table: &str) -> Result<String> {
-        self.ask_any(Method::GET, &["tables", table, "name"]).await?.json().await.map_err(Error::bug)
+        self.ask_any(Method::GET, &["tables", table, "name"]).await?.json()
     }
 
     /// `None` if there is no such table.
     pub(super) async fn schema(&self, table: &str) -> Result<Option<SchemaRef>> {
         match self.ask_any(Method::GET, &["tables", table, "schema"]).await {
-            Ok(reply) => reply.json().await.map_err(Error::bug),
+            Ok(reply) => reply.json(),
             Err(error) if error.code == Code::UnknownTable => Ok(None),
             Err(error) => Err(error),
         }
@@ -274,7 +277,7 @@ impl Client {
     }
 
     /// Sends a request that is safe to repeat to one coordinator after another, until one answers.
-    pub(super) async fn ask_any(&self, method: Method, path: &[&str]) -> Result<Response> {
+    pub(super) async fn ask_any(&self, method: Method, path: &[&str]) -> Result<Reply> {
         let mut failures = 0;
         loop {
             let coordinator = self.choose();
@@ -282,7 +285,8 @@ impl Client {
             let request = self.request(coordinator, method.clone(), path);
             let reply = timeout(patience, send(coordinator, request)).await;
             failures += 1;
-            match reply.unwrap_or_else(|_| Err(coordinator.silent())) {
+            let reply = async { Reply::read(coordinator, reply.map_err(|_| coordinator.silent())??).await };
+            match reply.await {
                 Err(error) if error.is_transient() && failures < self.first_attempts() => {
                     coordinator.note_failure();
                 }
@@ -292,19 +296,16 @@ impl Client {
     }
 
     /// For what may be repeated, and may take any time.
-    pub(super) async fn put(&self, path: &[&str], body: &impl serde::Serialize) -> Result<Response> {
+    pub(super) async fn put(&self, path: &[&str], body: &impl serde::Serialize) -> Result<Reply> {
         self.patiently(|coordinator| self.request(coordinator, Method::PUT, path).json(body)).await
     }
 
-    pub(super) async fn patiently(
-        &self,
-        request: impl Fn(&Coordinator) -> RequestBuilder,
-    ) -> Result<Response> {
+    pub(super) async fn patiently(&self, request: impl Fn(&Coordinator) -> RequestBuilder) -> Result<Reply> {
         let mut failures = 0;
         loop {
             let coordinator = self.choose();
             failures += 1;
-            match self.while_alive(coordinator, send(coordinator, request(coordinator))).await {
+            match self.while_alive(coordinator, whole_reply(coordinator, request(coordinator))).await {
                 Err(error) if error.is_transient() && failures < self.first_attempts() => {
                     coordinator.note_failure()
                 }
@@ -372,6 +373,30 @@ pub(super) fn may_have_happened(error: Error) -> Error {
     }
 }
 
+/// The body of a reply that is sent at once.
+pub(super) struct Reply(Vec<u8>);
+
+impl Reply {
+    async fn read(coordinator: &Coordinator, mut reply: Response) -> Result<Self> {
+        let mut body = Vec::new();
+        loop {
+            let chunk = timeout(SILENCE_IN_A_REPLY, reply.chunk()).await.map_err(|_| coordinator.silent())?;
+            match chunk.map_err(|error| coordinator.broken(error))? {
+                Some(chunk) => body.extend_from_slice(&chunk),
+                None => return Ok(Self(body)),
+            }
+        }
+    }
+
+    pub(super) fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_slice(&self.0).map_err(Error::bug)
+    }
+}
+
+pub(super) async fn whole_reply(coordinator: &Coordinator, request: RequestBuilder) -> Result<Reply> {
+    Reply::read(coordinator, send(coordinator, request).await?).await
+}
+
 /// Sends a request, and turns a refusal into the error that it carries.
 pub(super) async fn send(coordinator: &Coordinator, request: RequestBuilder) -> Result<Response> {
     unless_refused(coordinator, request.send().await.map_err(|error| coordinator.broken(error))?).await
@@ -387,7 +412,7 @@ pub(super) async fn unless_refused(coordinator: &Coordinator, reply: Response) -
     if status.is_success() {
         return Ok(reply);
     }
-    match reply.json::<Refusal>().await {
+    match Reply::read(coordinator, reply).await.and_then(|it| it.json::<Refusal>()) {
         Ok(refusal) => Err(refusal.error.into()),
         Err(_) => Err(Error::transient(Code::Unreachable, format!("{} answered {status}", coordinator.url))),
     }

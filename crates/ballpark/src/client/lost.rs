@@ -61,7 +61,7 @@ pub async fn run(client: &Client, Options { action, json }: Options) -> Result<(
     match action {
         None => {
             let reply = client.patiently(|to| client.request(to, Method::GET, &["lost"])).await?;
-            let segments: Vec<DamagedSegment> = reply.json().await.map_err(Error::bug)?;
+            let segments: Vec<DamagedSegment> = reply.json()?;
             match json {
                 true => println!("{}", serde_json::to_string_pretty(&segments).map_err(Error::bug)?),
                 false => println!("{}", describe(&segments)),
