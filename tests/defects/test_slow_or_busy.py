@@ -27,7 +27,9 @@ def test_N26_a_healthy_worker_whose_rows_are_dear_has_nothing_copied(up):
 
 def test_N26_a_coordinator_learns_through_a_merge_tree_that_a_worker_is_slow_and_that_it_has_recovered(up):
     cluster = up("--workers 34 --copies 2 --partitions 128 --layout fixed --worker-flag=--threads=1")
-    cluster.load("t", "SELECT i AS id, i % 10 AS a, left(md5(i::TEXT), 2) AS s FROM range(600000) r(i)", "--shard-key id")
+    cluster.load(
+        "t", "SELECT i AS id, i % 10 AS a, left(md5(i::TEXT), 2) AS s FROM range(600000) r(i)", "--shard-key id"
+    )
     slow = cluster.nodes["worker-7"]
     address = f"127.0.0.1:{slow['port']}"
 
