@@ -83,6 +83,8 @@ pub struct Catalog {
     mending: tokio::sync::Mutex<()>,
     /// When the turn that another coordinator has asked for ends.
     given_turn: Mutex<Option<Instant>>,
+    /// The entry with which this coordinator begins, if the log has had no room for it yet.
+    owed_start: tokio::sync::Mutex<Option<Change>>,
     neighbours: OnceLock<Weak<dyn Neighbours>>,
     /// Whether its entries are stamped. Tables keep their earlier versions from the first that is, so somebody must then forget those.
     stamps: bool,
@@ -114,8 +116,24 @@ impl Catalog {
     }
 
     /// Commits the entry with which a coordinator begins, and which must come before any other of its own.
+    /// One that a full catalog lists already may answer from it meanwhile.
     pub async fn enrol(&self, name: &str, address: &str) -> Result<()> {
-        self.append(Change::Coordinator { name: name.into(), address: address.into() }, false).await.map(drop)
+        *self.owed_start.lock().await =
+            Some(Change::Coordinator { name: name.into(), address: address.into() });
+        let is_listed = || self.known().coordinators.get(name).is_some_and(|listed| listed == address);
+        match self.commit_start().await {
+            Err(error) if error.code == Code::CatalogFull && is_listed() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn commit_start(&self) -> Result<()> {
+        let mut owed = self.owed_start.lock().await;
+        if let Some(start) = owed.clone() {
+            self.append_if(start, false, |_| Ok(())).await?;
+        }
+        *owed = None;
+        Ok(())
     }
 
     /// Commits entries that change nothing, until the log has gone beyond this version.
@@ -133,7 +151,7 @@ impl Catalog {
     /// A catalog on any log, of which it has read nothing yet.
     pub fn over(log: Box<dyn Log>) -> Self {
         let log = Arc::<dyn Log>::from(log);
-        let (turn, mending, given_turn, neighbours) = Default::default();
+        let (turn, mending, given_turn, owed_start, neighbours) = Default::default();
         Self {
             follower: Follower::new(log.clone()),
             log,
@@ -141,6 +159,7 @@ impl Catalog {
             turn,
             mending,
             given_turn,
+            owed_start,
             neighbours,
             stamps: false,
         }
@@ -368,10 +387,12 @@ impl Catalog {
         change: Change,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
+        self.commit_start().await?;
         self.append_if(change, true, rule).await
     }
 
     async fn append(&self, change: Change, must_be_confirmed: bool) -> Result<Arc<Snapshot>> {
+        self.commit_start().await?;
         self.append_if(change, must_be_confirmed, |_| Ok(())).await
     }
 

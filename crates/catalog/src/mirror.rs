@@ -137,15 +137,14 @@ impl Mirror {
         excerpt.must_follow(&open.lineage, end)?;
         let entries = &excerpt.tail.entries;
         // A coordinator that slept through the rollback forks the log without starting again.
-        if let Some((first, _)) = entries.first().filter(|(first, _)| *first <= end) {
-            let own = read_verified(&open.log, oldest.max(first - 1)).await?.entries;
-            if own
-                .iter()
-                .zip(entries.iter().skip_while(|(version, _)| *version <= oldest))
-                .any(|(a, b)| a != b)
-            {
+        let up_to = |last: u64| entries.partition_point(|(version, _)| *version <= last);
+        let mut shared = entries.get(up_to(oldest)..up_to(end)).unwrap_or_default();
+        while let Some((first, _)) = shared.first() {
+            let own = read_verified(&open.log, first - 1).await?.entries;
+            if own.iter().zip(shared).any(|(a, b)| a != b) {
                 return Err(forked());
             }
+            shared = shared.get(own.len()..).filter(|_| !own.is_empty()).unwrap_or_default();
         }
         if excerpt.end() >= end && excerpt.lineage != open.lineage {
             let (dir, record) = (self.dir.clone(), encode(&excerpt.lineage)?);

@@ -24,7 +24,7 @@ use ballpark_error::{Code, Error, Result};
 use ballpark_storage::{Birth, Spare, birth, create_synced_folder, sync_folder};
 use parking_lot::Mutex;
 
-use super::{Log, LogSize, PAGE, Tail};
+use super::{Log, LogSize, PAGE, PAGE_BYTES, Tail};
 
 /// The room for entries, and the step by which that for a checkpoint grows.
 const SPARE_BYTES: u64 = 1 << 20;
@@ -121,12 +121,15 @@ impl Embedded {
         }
         // Only a reader that starts afresh looks for a gap: any other saw each entry before the next was written.
         let newest = if after == 0 || after < oldest { self.entries.newest()? } else { 0 };
-        let mut entries = Vec::new();
-        while entries.len() < PAGE && self.entries.has(end + 1)? {
+        let (mut entries, mut bytes, mut is_full) = (Vec::new(), 0, false);
+        while !is_full && self.entries.has(end + 1)? {
             end += 1;
-            entries.push((end, self.entries.read(end)?));
+            let record = self.entries.read(end)?;
+            bytes += record.len();
+            entries.push((end, record));
+            is_full = entries.len() == PAGE || bytes >= PAGE_BYTES;
         }
-        if entries.len() == PAGE {
+        if is_full {
             end = last_from(end, |version| self.entries.has(version))?;
         }
         // Appending to a log that ended at a gap would fork it. `Catalog` refuses an end that it cannot read up to.

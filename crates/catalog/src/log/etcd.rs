@@ -43,7 +43,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::{Log, LogSize, PAGE, Tail};
+use super::{Log, LogSize, PAGE, PAGE_BYTES, Tail};
 
 const END: &str = "ballpark/end";
 const OLDEST: &str = "ballpark/oldest";
@@ -163,7 +163,7 @@ impl Etcd {
         let (mut next_at, mut at_once) = (began, 1 + usize::from(needs_two));
         let (mut attempts, mut answers) = (FuturesUnordered::new(), Vec::new());
         let mut trouble = "too few members answered".to_string();
-        let (mut sent, mut is_full, mut has_dialled) = (0, false, false);
+        let (mut sent, mut has_dialled) = (0, false);
         while began.elapsed() < GIVE_UP_AFTER {
             if began.elapsed() > DIAL_AGAIN_AFTER && !std::mem::replace(&mut has_dialled, true) {
                 for at in order.iter().copied().filter(|at| answers.iter().all(|(member, _)| member != at)) {
@@ -204,7 +204,10 @@ impl Etcd {
                             etcd_client::Error::GRpcStatus(status) => status.message().into(),
                             other => other.to_string(),
                         };
-                        is_full |= trouble.contains("database space exceeded");
+                        // That alarm is the whole cluster's, and stays until it is disarmed.
+                        if trouble.contains("database space exceeded") {
+                            return Err(full());
+                        }
                         if sent < self.members.len() {
                             next_at = Instant::now();
                         }
@@ -212,10 +215,6 @@ impl Etcd {
                 },
                 () = sleep_until(next_at) => {}
             }
-        }
-        if is_full {
-            let message = "the catalog is full (etcd: database space exceeded); raise its quota as deploy/README.md says";
-            return Err(Error::transient(Code::CatalogFull, message));
         }
         let message =
             format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again");
@@ -339,6 +338,16 @@ impl Etcd {
                 return Ok(None);
             }
         }
+        // Those that are whole have come already. A chunk is taken to be half full.
+        let mut bytes = 0;
+        let has_room = |value: &KeyValue| {
+            let had_room = bytes < PAGE_BYTES;
+            if let Ok(Value::Chunked { chunks, .. }) = postcard::from_bytes(value.value()) {
+                bytes = bytes.saturating_add((chunks as usize).saturating_mul(CHUNK_BYTES / 2));
+            }
+            had_room
+        };
+        let values = Vec::from_iter(values.into_iter().take_while(has_room));
         let Some(records) = self.unpack(&values).await? else { return Ok(None) };
         for (value, record) in values.iter().zip(records) {
             tail.entries.push((parse(&value.key()[ENTRIES.len() + 1..])?, record));
@@ -492,6 +501,12 @@ fn digest(reply: &TxnResponse) -> u128 {
 /// That a record's first `count` chunks are stored.
 fn has_chunks(prefix: &str, count: u64) -> Option<Compare> {
     count.checked_sub(1).map(|last| Compare::version(key(prefix, last), CompareOp::Greater, 0))
+}
+
+fn full() -> Error {
+    let message =
+        "the catalog is full (etcd: database space exceeded); raise its quota as deploy/README.md says";
+    Error::transient(Code::CatalogFull, message)
 }
 
 /// Padded, so that etcd's order of bytes is the order of numbers.

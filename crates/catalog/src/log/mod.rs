@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most entries that one read returns.
 pub const PAGE: usize = 256;
+/// It returns no further one once it has about so many bytes. A small load of a wide table makes an entry of over 100 KB.
+const PAGE_BYTES: usize = 4 << 20;
 
 #[async_trait]
 pub trait Log: Send + Sync {

@@ -2,7 +2,9 @@
 
 use std::cell::Cell;
 
-use crate::history::encode;
+use ballpark_error::Code;
+
+use crate::history::{encode, record_of};
 use crate::log::embedded::last_from;
 use crate::mirror::Lineage;
 use crate::{Excerpt, Mirror, Tail};
@@ -24,6 +26,20 @@ async fn a_checkpoint_does_not_make_a_mirror_seem_to_lack_what_it_was_sent() {
     assert_eq!(kept.added_to(None).end, 4);
     mirror.discard().await.unwrap();
     assert_eq!(mirror.keep(&excerpt(2, 3..=4, 9)).await.unwrap().added_to(Some(whole)).end, 4);
+}
+
+#[tokio::test]
+async fn long_entries_are_read_a_few_at_a_time_and_all_compared() {
+    let dir = tempfile::tempdir().unwrap();
+    let mirror = Mirror::new(dir.path().join("mirror"));
+    let mut long = excerpt(0, 1..=12, 12);
+    long.tail.entries.iter_mut().for_each(|(_, record)| *record = record_of(&vec![1; 1 << 20]));
+    mirror.keep(&long).await.unwrap();
+    let page = mirror.excerpt(0).await.unwrap();
+    assert_eq!((page.last(), page.end()), (Some(4), 12));
+    assert_eq!(mirror.keep(&long).await.unwrap().added_to(None).end, 12);
+    long.tail.entries[11].1 = record_of(&[2]);
+    assert_eq!(mirror.keep(&long).await.err().map(|error| error.code), Some(Code::CatalogForked));
 }
 
 #[test]

@@ -47,7 +47,6 @@ use ballpark_storage::SegmentId;
 use ballpark_transport::Router;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::time::sleep;
 
 use self::leader::Handicap;
@@ -179,7 +178,7 @@ impl Replication {
             steward.survey().await;
             let status = self.upkeep.status.lock().clone().unwrap_or_default();
             let mut repairs = steward.plan_repairs(&status);
-            let spares = in_place(|| steward.plan_spares(&mut repairs));
+            let spares = steward.plan_spares(&mut repairs);
             *self.upkeep.status.lock() =
                 Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
             // One pass sends a second's worth.
@@ -211,14 +210,6 @@ impl Replication {
             other_duties(&is_lost),
             repeat("sweeping", (grace / 4).max(TICK), sweep),
         );
-    }
-}
-
-/// For work that grows with the catalog. The runtime's other tasks go on meanwhile, on another thread.
-fn in_place<T>(work: impl FnOnce() -> T) -> T {
-    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
-        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(work),
-        _ => work(),
     }
 }
 

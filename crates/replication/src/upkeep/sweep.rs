@@ -25,10 +25,10 @@ use ballpark_error::Result;
 use ballpark_storage::SegmentId;
 use futures::{StreamExt, stream};
 
+use super::Steward;
 use super::notes::LastWord;
 use super::repair::View;
 use super::survey::Sighting;
-use super::{Steward, in_place};
 use crate::copies::{Evict, Fleet, Remove, Stamp};
 
 const REMOVALS_AT_ONCE: usize = 16;
@@ -57,13 +57,13 @@ impl<F: Fleet> Steward<'_, F> {
     pub async fn sweep(&self, grace: Duration, in_use: impl Future<Output = InUse>) -> Result<()> {
         self.sweep_caches().await;
         let mut suspects = self.unlisted_for(grace);
-        in_place(|| self.acquit(&mut suspects, &self.fleet.catalog().known(), &InUse::default()));
+        self.acquit(&mut suspects, &self.fleet.catalog().known(), &InUse::default());
         if suspects.is_empty() {
             return Ok(());
         }
         let in_use = in_use.await;
         let latest = self.fleet.latest().await?;
-        in_place(|| self.acquit(&mut suspects, &latest, &in_use));
+        self.acquit(&mut suspects, &latest, &in_use);
         self.spare_for_readers(&mut suspects, &latest, in_use.oldest_snapshot);
         if suspects.is_empty() {
             return Ok(());
@@ -71,7 +71,7 @@ impl<F: Fleet> Steward<'_, F> {
 
         let fenced = self.fleet.commit(Change::Sweep { horizon: latest.version + 1 }).await?;
         self.fleet.make_final(fenced.version).await?;
-        in_place(|| self.acquit(&mut suspects, &fenced, &in_use));
+        self.acquit(&mut suspects, &fenced, &in_use);
         let removals: Vec<_> = suspects.into_iter().map(|guilty| self.remove(guilty, &fenced)).collect();
         stream::iter(removals).buffer_unordered(REMOVALS_AT_ONCE).collect::<()>().await;
         Ok(())

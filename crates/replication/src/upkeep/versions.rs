@@ -12,7 +12,7 @@ use ballpark_catalog::{Allowance, Change, Forgetting, Snapshot};
 use ballpark_error::Result;
 use parking_lot::Mutex;
 
-use super::{Steward, in_place};
+use super::Steward;
 use crate::copies::Fleet;
 
 /// Versions that have expired wait for this share of their time, so that a feed's are forgotten many to an entry.
@@ -81,7 +81,7 @@ impl<F: Fleet> Steward<'_, F> {
         }
         if forgetting.is_empty() {
             (forgetting, why) =
-                (in_place(|| now.surplus_versions(checkpoint, Allowance::default())), "there are too many");
+                (now.surplus_versions(checkpoint, Allowance::default()), "there are too many");
         }
         if !forgetting.is_empty() {
             let versions = forgetting.len();
