@@ -29,6 +29,6 @@ columns is refused, and made again.
 ## What is left
 
 - The entry costs the coordinator a pass over the table's segments. That was not timed on a large catalog.
-- A load in several parts, or one that replaces rows, fails with `table_changed` if a column is added while it is under way.
+- A load in several parts, or one that replaces rows, fails with `table_changed` if a column is added while it is under way. That was [mended later](bugs/an-added-column-failed-a-long-load.md).
 - The table's projections are built again.
 - A default is a constant, since rows that were stored without the column have no place for a value of their own.

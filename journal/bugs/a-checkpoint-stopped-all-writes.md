@@ -21,6 +21,4 @@ The embedded log also measured all its files after every 64 entries, to size its
 ## What else grows with the log
 
 - **A wide table's checkpoint.** Earlier versions were weighed by their segments, so 50,000 of a thousand columns could pass 1 GiB. A segment now counts once for each 8 KiB of its statistics. That was not run at size.
-- **Left: about 16 KB for each entry that is kept.** Every version is a whole snapshot, with its own copies of the changed table and of the paths to it in several persistent maps. It is bounded by the history's 15 minutes.
-  To keep only every 64th snapshot, and replay the rest, would end it. That was not built.
-- **Left: a start on thousands of tables.** Each entry looks at every table, to find those that it has changed.
+- **About 16 KB for each entry that is kept, and a start that grew as the square of the tables.** [The history now holds few of its snapshots](../a-history-in-little-memory.md), and an entry costs what it changes.

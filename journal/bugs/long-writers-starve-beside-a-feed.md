@@ -1,11 +1,14 @@
-# JS04, JW20: long writers starve beside a feed
+# JS04, JW20: long writers starved beside a feed
 
-**Found by.** A model tester of the limits, on one host.
+**Found by.** Model testers of the limits and of taking changes back, on one host.
 
-**How it showed.** A `MERGE` of 4 s into a table with no key had not ended after a minute beside small loads (JS04). A `--replace-where` of a keyed table did not get in for minutes beside writers of other rows (JW20).
+**How it showed.** A `MERGE` of 4 s into a table with no key had not ended after a minute beside small loads (JS04). A `--replace-where` of a keyed table did not get in for minutes beside writers of other rows, and stalled those for 20 s at a time (JW20).
 
-**Cause.** Each begins again after any write, and others wait for its claim for less time than an attempt takes.
+**Cause.** A load waited for a claim for a second, however long the attempt took. A `MERGE` also measured its attempt from the end of its query, and so claimed too short a time.
+The replacement had two claims, of its key check and of its correction. The second waited for the first, and each refusal of the keys began the correction from nothing.
 
-**Test.** tests/defects/test_limits.py, `JS04`, and test_taking_back.py, `JW20`.
+**Fix.** [One rule for every writer](../one-rule-for-second-attempts.md). The replacement checks its keys within the correction's attempts, under that one claim, and keeps its files.
 
-**Open.**
+**Test.** `test_JS04_*` in tests/defects/test_limits.py and test_long_writers.py, `test_JW20_*` in test_taking_back.py, and `replication/claims/turns.rs`.
+
+**Cost.** A write can wait for the whole second attempt of another that it could overtake. The claims' message has changed, in protocol 19.

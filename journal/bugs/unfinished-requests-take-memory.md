@@ -15,4 +15,4 @@
 **Who tried to break it.** A third engineer, who did not write it, held long names of statements, portals and savepoints, long settings, lists of formats and descriptions of wide tables. Those stayed under 280 MiB. [Cursors and unread answers](cursors-take-memory.md) did not. The first is fixed, and the second is open.
 
 **Later (W36).** A load's schema, and the bodies of `import` and `publish`, were read before any turn and not counted. They are, as is 16 KiB for each HTTP request that waits for its body, and short requests are refused beyond an eighth.
-Batches of over 1 MiB wait for room in another eighth. The same test has those ways. A single batch may still be 256 MiB.
+Batches of over 1 MiB wait for room in another eighth. The same test has those ways. A single batch may be 256 MiB, or a third of a smaller coordinator's memory (`test_W36_one_batch_*`). One of 200 MiB had been taken past that by a batch as large.
