@@ -8,6 +8,6 @@
 
 **Cause.** `uses_any` in crates/sql/src/meaning.rs seeks a reused name among the columns of every table and alias in the plan.
 
-**Fix.** Open.
+**Fix.** A reused name counts only under the name or an alias of its own table. Where an alias is another of the view's tables' names, it errs towards closing.
 
 **Test.** `KE07` in tests/defects/test_closed_too_far.py.

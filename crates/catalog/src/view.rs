@@ -199,6 +199,12 @@ impl View {
             .then(|| Self { origin: Some(Origin { lapsed, ..origin.clone() }), ..self.clone() })
     }
 
+    /// The same, with no grantee given back.
+    pub fn narrowed(&self, is: impl Fn(&str) -> bool) -> Option<Self> {
+        let lapsed = &self.origin.as_ref()?.lapsed;
+        self.renewed(|grantee| is(grantee) && !lapsed.contains(grantee))
+    }
+
     pub fn is_an_admins(&self) -> bool {
         self.author == Author::Admin
     }

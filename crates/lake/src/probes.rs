@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Field, Schema};
 use arrow::util::display::array_value_to_string;
 use ballpark_error::Result;
 use ballpark_sql::{column_type_name, quoted};
@@ -13,6 +14,14 @@ use crate::{File, Reading};
 /// A row is known well enough by so many values of up to so many bytes.
 const COMPARED_VALUES: usize = 32;
 const COMPARED_BYTES: usize = 200;
+
+/// Whether a file's rows and a table's are told apart by this column. One with no value may be the table's alone, and bytes
+/// are not shown as SQL spells them.
+fn is_compared(column: &Field, values: &ArrayRef, table: &Schema) -> bool {
+    table.index_of(column.name()).is_ok()
+        && values.null_count() < values.len()
+        && !column.data_type().is_binary()
+}
 
 impl Reading {
     pub fn filters_out_any(&self, file: File) -> Result<bool> {
@@ -26,25 +35,46 @@ impl Reading {
         Ok(self.first_rows(vec![file])?.is_some())
     }
 
+    /// Whether any row that the load would take meets this condition too.
+    pub fn takes_any_where(&self, files: Vec<File>, condition: &str) -> Result<bool> {
+        let mut some = self.clone();
+        some.options.filter =
+            Some(format!("({}\n) AND {condition}", self.options.filter.as_deref().unwrap_or("TRUE")));
+        Ok(Arc::new(some).first_rows(files)?.is_some())
+    }
+
+    /// The names of those by which these files' rows can be sought in the table.
+    pub fn compared_columns(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
+        let Some(rows) = self.first_rows(files)? else { return Ok(Vec::new()) };
+        let columns = rows.schema_ref().fields().iter().zip(rows.columns());
+        Ok(columns
+            .filter(|(it, values)| is_compared(it, values, table))
+            .map(|(it, _)| it.name().clone())
+            .collect())
+    }
+
     /// For a few early rows of the first, the middle and the last file, SQL conditions that only their like meet.
-    pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
-        let from = |at: usize| self.conditions_of_first_rows(files[at..].to_vec());
+    pub fn sample_conditions(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
+        let from = |at: usize| self.conditions_of_first_rows(files[at..].to_vec(), table);
         spread_over(files.len()).map(from).flatten_ok().collect()
     }
 
-    fn conditions_of_first_rows(self: &Arc<Self>, files: Vec<File>) -> Result<Vec<String>> {
+    fn conditions_of_first_rows(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
         let Some(rows) = self.first_rows(files)? else { return Ok(Vec::new()) };
         let condition = |row| {
-            let terms =
-                rows.schema_ref().fields().iter().zip(rows.columns()).filter_map(|(field, values)| {
+            let terms = rows
+                .schema_ref()
+                .fields()
+                .iter()
+                .zip(rows.columns())
+                .filter(|(field, values)| is_compared(field, values, table) && values.is_valid(row))
+                .filter_map(|(field, values)| {
                     let text =
                         array_value_to_string(values, row).ok().filter(|it| it.len() <= COMPARED_BYTES)?;
                     let (name, text) = (quoted(field.name()), text.replace('\'', "''"));
                     match column_type_name(field) {
-                        _ if values.is_null(row) => Some(format!("{name} IS NULL")),
-                        // JSON cannot be compared, and bytes are not shown as SQL spells them.
+                        // JSON cannot be compared.
                         json if json == "JSON" => Some(format!("CAST({name} AS VARCHAR) = '{text}'")),
-                        _ if field.data_type().is_binary() => None,
                         other => Some(format!("{name} = CAST('{text}' AS {other})")),
                     }
                 });

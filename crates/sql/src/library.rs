@@ -28,7 +28,7 @@ use super::scopes::{ColumnsFirst, Doubts};
 use super::sieves::Moved;
 use super::stars::Stars;
 use super::views::Expansions;
-use super::{Reference, asof, bare_calls, capitals, outer_tables, versions};
+use super::{Reference, asof, bare_calls, capitals, outer_tables, retries, versions};
 use crate::dialect::{
     self, Coalesce, Dialect, Digest, Hyperbolic, Json, Kernel, Lossless, Mended, Series, Spelling,
     TimeBucket, TimeInZone,
@@ -68,8 +68,13 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     // journal/what-datafusion-answers-otherwise.md.
     options.sql_parser.enable_subquery_sort_elimination = false;
 
-    let mut planners: Vec<Arc<dyn ExprPlanner>> =
-        vec![Arc::new(ColumnsFirst), Arc::new(dialect::Operands), Arc::new(Dialect), Arc::new(Json::Extract)];
+    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![
+        Arc::new(ColumnsFirst),
+        Arc::new(super::using::FirstOfMerged),
+        Arc::new(dialect::Operands),
+        Arc::new(Dialect),
+        Arc::new(Json::Extract),
+    ];
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
     scalars.retain(|function| is_offered(function.name()));
@@ -161,14 +166,24 @@ impl<'a> Names<'a> {
     }
 
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
-        let Some(snapshot) = self.snapshot.filter(|_| bare_calls::are_in(&statement)) else {
+        let may_help =
+            |it: &&Snapshot| bare_calls::are_in(&statement) || retries::may_help(&mut statement, it);
+        let Some(snapshot) = self.snapshot.filter(may_help) else {
             return self.plan_in_any_spelling(statement);
         };
-        match self.plan_in_any_spelling(statement.clone()) {
-            Err(error) if bare_calls::write_out(&mut statement, &error, snapshot) => {
-                Self::within(self.snapshot, self.views.clone()).plan(statement)
+        // Each try has spelled out a name that no later one can fail on.
+        let uses = self.views.uses();
+        loop {
+            match self.afresh().plan_in_any_spelling(statement.clone()) {
+                Err(error)
+                    if bare_calls::write_out(&mut statement, &error, snapshot)
+                        || retries::respell(&mut statement, &error) =>
+                {
+                    ballpark_memory::carry_on()?;
+                    self.views.forget_uses_after(uses)
+                }
+                planned => return planned,
             }
-            planned => planned,
         }
     }
 

@@ -56,6 +56,11 @@ impl Scope {
                 return Err(table.namesake_error());
             }
             if !self.items.contains(&table) {
+                if self.items.iter().any(|it| it.name == table.name && it.schema.is_some()) {
+                    let message =
+                        format!("a column names another schema than that of the table {} here", table.name);
+                    return Err(Error::user(Code::UnknownColumn, message));
+                }
                 self.unfound.push((table, namesakes));
             }
         }

@@ -337,6 +337,10 @@ impl Session {
             Command::Discard if self.in_transaction() || self.has_changes() => {
                 return Err(Error::user(Code::ActiveTransaction, "DISCARD ALL cannot run in a transaction"));
             }
+            Command::Discard if next == Next::More && self.temporary_tables > 0 => {
+                let message = "DISCARD ALL could not be undone if a statement after it failed; send it by itself, or last";
+                return Err(Error::user(Code::ActiveTransaction, message));
+            }
             Command::Discard => {
                 (self.temporary, self.temporary_tables) = (OnceLock::new(), 0);
                 self.settings_to_change().reset_all();
