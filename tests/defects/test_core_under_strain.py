@@ -43,7 +43,6 @@ def fill_the_catalog(cluster):
 
 
 @pytest.mark.slow
-@still_open("KG01: a coordinator serves only once it has written its start into the catalog")
 def test_KG01_a_coordinator_that_restarts_beside_a_full_catalog_answers_queries(tight):
     def rows():
         return outcome(tight, "SELECT * FROM t", url=tight.urls[1])
@@ -74,7 +73,6 @@ def test_KG02_a_total_of_floats_equals_itself_in_a_query_with_estimates(cluster)
 
 
 @pytest.mark.slow
-@still_open("KG03: each change asks a full catalog for 5 s while it has its coordinator's turn")
 def test_KG03_changes_are_refused_together_by_a_full_catalog(tight):
     def longest_wait(changes):
         began = time.monotonic()
