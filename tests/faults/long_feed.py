@@ -47,6 +47,7 @@ class Feed:
         self._record, self._client = scene.record, client
         self._dice = random.Random(f"{scene.seed}/feed")
         self._duckdb = duckdb.connect(config={"threads": 2})
+        self._has_failed = False
         self._added: list[dict[str, int]] = []
         self._raised: dict[str, Counter[int]] = {"orders": Counter(), "offers": Counter()}
         offers = f"SELECT id, 200 + id % 600 AS cost, id % 9 AS seller FROM range({OFFERS}) r(id)"
@@ -68,6 +69,9 @@ class Feed:
 
     def audit(self) -> None:
         """Asks every question once the feed has ended, and records what the answers should be."""
+        # Nobody knows whether a write that has failed is in, and the failure is a violation by itself.
+        if self._has_failed:
+            return
         self._duckdb.register("added", pa.Table.from_pylist(self._added))
         self._duckdb.execute("INSERT INTO orders SELECT * FROM added")
         for table, column in (("orders", "price"), ("offers", "cost")):
@@ -103,7 +107,8 @@ class Feed:
     def _send(self, kind: str, path: str, body: str | bytes, due: float) -> None:
         status, reply = self._client.call(self._client.coordinators[0], "POST", path, body, PATIENCE)
         last = reply.rstrip().rpartition("\n")[2]
-        error = None if status == 200 and is_answer(json.loads(last or "{}")) else last[:300]
+        error = None if status == 200 and is_answer(json.loads(last or "{}")) else last[-300:]
+        self._has_failed = self._has_failed or error is not None
         self._record("written", kind=kind, seconds=round(time.monotonic() - due, 3), error=error)
 
 

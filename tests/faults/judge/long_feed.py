@@ -19,11 +19,11 @@ SETTLED = 1
 
 def a_long_feed_slows_nothing(history: History) -> Complaints:
     """No write waits over 5 s, the queries' p99 does not double after the 20th minute, and no node passes its memory."""
-    for event in history.all("written"):
-        if event["error"]:
-            yield event, f"one {event['kind']} failed: {event['error']}"
-        elif event["seconds"] > WRITE_SECONDS and event["kind"] != "opening":
-            yield event, f"one {event['kind']} took {event['seconds']} s"
+    written = history.all("written")
+    if failed := [event for event in written if event["error"]]:
+        yield failed[0], f"{len(failed)} writes failed, and the first with {failed[0]['error']}"
+    if slow := [event for event in written if event["seconds"] > WRITE_SECONDS and event["kind"] != "opening"]:
+        yield slow[0], f"{len(slow)} writes were late, and took up to {max(it['seconds'] for it in slow)} s"
     for event in history.all("weighed"):
         if over := {node: held for node, held in event["mebibytes"].items() if held > MEBIBYTES}:
             yield event, f"nodes of {MEBIBYTES} MiB hold {over}"
