@@ -3,7 +3,11 @@
 //! A row goes if any rows of the other tables match it, however many do. That is an EXISTS. Tables that the condition joins only to
 //! the target each have their own, since together they would be a cross product.
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, TableWithJoins};
+use std::ops::ControlFlow;
+
+use ballpark_sql::normalize;
+use ballpark_sql::visit::visit_expressions_mut;
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Ident, TableWithJoins};
 use itertools::Itertools;
 
 /// Each part of the condition is tried without each table, to find which it reads.
@@ -30,7 +34,8 @@ pub(super) fn as_exists(
         Vec::from_iter((0..others.len()).map(|at| Group { tables: vec![at], parts: Vec::new() }));
     let mut own = Vec::new();
     for part in parts {
-        let reads = |&at: &usize| !makes_sense(part, &[&others[..at], &others[at + 1..]].concat());
+        let quoted = with_quoted_names(part);
+        let reads = |&at: &usize| !makes_sense(&quoted, &[&others[..at], &others[at + 1..]].concat());
         let mut joined = Group::default();
         for group in groups.extract_if(.., |group| group.tables.iter().any(reads)) {
             joined.tables.extend(group.tables);
@@ -50,6 +55,18 @@ pub(super) fn as_exists(
         format!("EXISTS (SELECT 1 FROM {from} WHERE {})", if parts.is_empty() { "TRUE" } else { &condition })
     });
     Some(own.into_iter().chain(exists).join(" AND "))
+}
+
+/// Without its own table, a name with no quotes could be taken for another's column that differs from it by capitals.
+fn with_quoted_names(part: &Expr) -> Expr {
+    let mut part = part.clone();
+    _ = visit_expressions_mut(&mut part, |expr| {
+        if let Expr::Identifier(name) = expr {
+            *name = Ident::with_quote('"', normalize(name));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    part
 }
 
 /// Those that AND joins, from left to right.
