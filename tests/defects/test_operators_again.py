@@ -62,7 +62,7 @@ def lost_rows(cluster):
     return sum(segment["rows"] for segment in json.loads(cluster.run("lost", "--json").stdout))
 
 
-@pytest.mark.parametrize("in_the_outage", fails("KI02: a large DELETE writes the rows that stay into one zone"))
+@pytest.mark.parametrize("in_the_outage", [False, True])
 def test_KI02_rows_that_a_delete_left_alone_outlive_either_zone(up, in_the_outage):
     cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
     cluster.load("t", DAYS)
@@ -79,7 +79,7 @@ def test_KI02_rows_that_a_delete_left_alone_outlive_either_zone(up, in_the_outag
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("in_the_outage", fails("KI02: a retention writes into one zone"))
+@pytest.mark.parametrize("in_the_outage", [False, True])
 def test_KI02_so_do_rows_that_a_retention_keeps(up, in_the_outage):
     """Nothing expires unless most hosts answer, so the zone that is stopped is the smaller."""
     cluster = up("--workers 5 --zones 2 --partitions 1 --layout fixed")
@@ -243,7 +243,7 @@ def test_KI10_a_table_with_no_shard_key_is_restored_with_none(up, tmp_path, has_
     assert cluster.sql("DESCRIBE u") == cluster.sql("DESCRIBE t")
 
 
-@pytest.mark.parametrize("is_undropped", fails("KI11: a table that is brought back lists only the holders that answer"))
+@pytest.mark.parametrize("is_undropped", [False, True])
 def test_KI11_rows_that_are_brought_back_in_an_outage_outlive_either_zone(up, is_undropped):
     """Only the rows of the load that was made during the outage may be lost."""
     cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
