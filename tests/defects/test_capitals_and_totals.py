@@ -1,0 +1,88 @@
+"""What the fixes of names with capitals, of totals of floats and of columns added beside a load left."""
+
+import json
+
+import pyarrow as pa
+import pytest
+from harness import Refused, assert_same
+from test_remnants import StillOpen
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=StillOpen, reason=reason)
+
+
+@pytest.fixture(scope="module")
+def cluster(module_up):
+    cluster = module_up("--workers 3 --layout fixed")
+    cluster.load("capitals", 'SELECT i AS "Id", i % 3 AS "Kind", i * 10 AS "Amount" FROM range(4) r(i)')
+    cluster.load("lower", "SELECT i AS id, i % 3 AS kind, i * 10 AS amount FROM range(4) r(i)")
+    return cluster
+
+
+def require_right_or_refused(cluster, sql):
+    """The control is the same query over columns with no capitals."""
+    cluster.check(sql.format("lower"))
+    try:
+        rows = cluster.sql(sql.format("capitals"))
+    except Refused:
+        return
+    try:
+        assert_same(rows, cluster.duckdb.execute(sql.format("capitals")).fetchall())
+    except AssertionError as difference:
+        raise StillOpen(difference) from None
+
+
+@still_open("KJ01: an alias is taken for the column that differs from it only by capitals")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT t.amount * 2 AS amount FROM {} t WHERE amount > 15",
+        "SELECT t.amount * 2 AS amount, amount + 1 FROM {} t",
+        "SELECT t.kind % 2 AS kind, COUNT(*) FROM {} t GROUP BY kind",
+        'SELECT id, -amount AS "amount" FROM {} ORDER BY amount LIMIT 1',
+    ],
+    ids=["where", "select", "group", "order"],
+)
+def test_KJ01_a_column_with_capitals_beside_an_alias(cluster, sql):
+    require_right_or_refused(cluster, sql)
+
+
+@still_open("KJ02: a union by name keeps two names apart that differ only by capitals")
+def test_KJ02_a_union_by_name_of_a_column_with_capitals(cluster):
+    require_right_or_refused(
+        cluster, "SELECT SUM(amount) FROM (SELECT amount FROM {} UNION ALL BY NAME SELECT amount FROM lower) u"
+    )
+
+
+@still_open("KJ03: a total of floats is taken once by a block and once for another block")
+def test_KJ03_a_total_of_floats_equals_itself_in_a_having(cluster):
+    cluster.load("events", "SELECT i AS id, sin(i) * exp(i % 20) AS f FROM range(300000) r(i)")
+    sql = """WITH t AS (SELECT SUM(f) AS total FROM events)
+        SELECT COUNT(*) FROM events, t HAVING MAX(total) = (SELECT MAX(total) FROM t)"""
+    assert all(cluster.sql(sql, without=["estimates"]) == [[300000]] for _ in range(5))
+    for _ in range(100):
+        if (found := cluster.sql(sql)) != [[300000]]:
+            raise StillOpen(found)
+
+
+@still_open("KJ04: a long load that adds a column fails if another column is added meanwhile")
+def test_KJ04_a_load_that_adds_a_column_goes_on_beside_another(cluster):
+    def load(table, meanwhile):
+        cluster.sql(f"CREATE TABLE {table} (id BIGINT)")
+        rows, body, key = pa.table({"id": [1], "own": [2]}), pa.BufferOutputStream(), "0123456789ab"
+        with pa.ipc.new_stream(body, rows.schema) as writer:
+            writer.write_table(rows)
+        path = f"/v1/tables/{table}"
+        cluster.http("POST", f"{path}/load?staging={key}&adds_columns=true", body.getvalue().to_pybytes())
+        cluster.sql(meanwhile)
+        staged = json.load(cluster.http("GET", f"{path}%20(loading%20{key})/sources?load_id=job"))
+        request = {"staging": key, "digest": staged["provenance"]["digest"], "load_id": "job", "new_files_only": False}
+        cluster.http("POST", f"{path}/publish", request | {"adds_columns": True})
+        assert cluster.sql(f"SELECT id, own FROM {table}") == [[1, 2]]
+
+    load("alone", "SELECT 1")
+    try:
+        load("beside", "ALTER TABLE beside ADD COLUMN other BIGINT")
+    except Refused as refusal:
+        raise StillOpen(refusal) from None
