@@ -86,3 +86,37 @@ def test_KJ04_a_load_that_adds_a_column_goes_on_beside_another(cluster):
         load("beside", "ALTER TABLE beside ADD COLUMN other BIGINT")
     except Refused as refusal:
         raise StillOpen(refusal) from None
+
+
+def require_rows_or_refusal(cluster, statement, table, rows):
+    try:
+        cluster.sql(statement)
+    except Refused:
+        return
+    if (found := cluster.sql(f"SELECT * FROM {table} ORDER BY 1")) != rows:
+        raise StillOpen(found)
+
+
+@still_open("KJ05: a part of a DELETE .. USING is tried without its table, and then finds a column with capitals")
+def test_KJ05_a_delete_using_takes_the_rows_that_its_join_has(cluster):
+    cluster.sql("CREATE TABLE marks AS SELECT id, CASE WHEN id = 1 THEN 'old' ELSE 'new' END AS status FROM lower")
+    delete = "DELETE FROM orders USING marks WHERE marks.id = orders.id AND {} = 'old'"
+    for name in ["marks.status", "status"]:
+        cluster.sql("""CREATE OR REPLACE TABLE orders AS SELECT id, 'old' AS "Status" FROM lower""")
+        assert cluster.sql(f"SELECT orders.id FROM orders JOIN marks USING (id) WHERE {name} = 'old'") == [[1]]
+        require_rows_or_refusal(cluster, delete.format(name), "orders", [[0, "old"], [2, "old"], [3, "old"]])
+
+
+@still_open("KJ06: a view's column with capitals is found only while some table has one too")
+def test_KJ06_a_view_outlives_a_table_that_it_does_not_read(up):
+    cluster = up("--workers 1")
+    cluster.sql('CREATE TABLE unrelated AS SELECT 1 AS "Other"')
+    cluster.sql("CREATE TABLE t AS SELECT 7 AS id")
+    cluster.sql('CREATE VIEW named AS SELECT id AS "Number" FROM t')
+    cluster.sql("CREATE VIEW report AS SELECT number FROM named")
+    assert cluster.sql("SELECT * FROM report") == [[7]]
+    cluster.sql("DROP TABLE unrelated")
+    try:
+        assert cluster.sql("SELECT * FROM report") == [[7]]
+    except Refused as refusal:
+        raise StillOpen(refusal) from None
