@@ -11,7 +11,9 @@ from test_cuts_between_workers import EVENTS, Query, nft, wired  # noqa: F401
 
 
 @pytest.mark.xfail(reason="KK01: a restore that fails has freed the ids of the dropped table's statements")
-@pytest.mark.parametrize("statement", ["CREATE OR REPLACE TABLE {} AS SELECT 7 AS id, 7 AS v", "ALTER TABLE {} DROP COLUMN v"])
+@pytest.mark.parametrize(
+    "statement", ["CREATE OR REPLACE TABLE {} AS SELECT 7 AS id, 7 AS v", "ALTER TABLE {} DROP COLUMN v"]
+)
 def test_KK01_a_restore_that_fails_frees_no_statements_id(up, tmp_path, statement):
     cluster, backup = up(ONE), tmp_path / "backup"
     run(cluster, "CREATE TABLE control AS SELECT 1 AS id, 1 AS v", "CREATE TABLE t AS SELECT 1 AS id, 1 AS v")
@@ -91,3 +93,18 @@ def test_KK04_a_query_soon_leaves_connections_that_a_firewall_has_forgotten(wire
         query = Query(cluster, "SELECT SUM(x) FROM t", 30)
         query.check()
         assert query.seen[-1][0] < 4.5, query.story()
+
+
+@pytest.mark.xfail(reason="KK05: a record that deletes a key is taken for a row that the table has already")
+def test_KK05_a_first_sync_applies_a_feed_that_has_a_deletion(up, tmp_path):
+    cluster = up(ONE)
+    for table, change, kept in [("control", "1,5,u", [[1, 5]]), ("t", "1,,d", [])]:
+        run(
+            cluster,
+            f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, v BIGINT)",
+            f"INSERT INTO {table} VALUES (1, 1), (2, 2)",
+        )
+        (folder := tmp_path / table).mkdir()
+        (folder / "1.csv").write_text(f"id,v,op\n3,4,u\n{change}\n")
+        cluster.run("sync", table, folder, "--upsert", "--operation-column", "op")
+        assert cluster.sql(f"SELECT * FROM {table} ORDER BY id") == [*kept, [2, 2], [3, 4]], table
