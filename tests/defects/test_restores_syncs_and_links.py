@@ -1,8 +1,10 @@
 """What the fixes of restores, of a first `sync` and of pulses have broken or left open. Each test first passes its control."""
 
+import os
 import re
 import subprocess
 
+import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -108,3 +110,20 @@ def test_KK05_a_first_sync_applies_a_feed_that_has_a_deletion(up, tmp_path):
         (folder / "1.csv").write_text(f"id,v,op\n3,4,u\n{change}\n")
         cluster.run("sync", table, folder, "--upsert", "--operation-column", "op")
         assert cluster.sql(f"SELECT * FROM {table} ORDER BY id") == [*kept, [2, 2], [3, 4]], table
+
+
+@pytest.mark.skipif("BALLPARK_EARLIER" not in os.environ, reason="BALLPARK_EARLIER must name the release 9b80bfc7")
+@pytest.mark.xfail(reason="KK06: the last release wrote no entry for an INSERT that passed over all its rows")
+def test_KK06_an_undo_after_an_upgrade_loses_no_insert_that_was_wholly_passed_over(up, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(harness, "BINARY", os.environ["BALLPARK_EARLIER"])
+        cluster = up(ONE)
+        for table, rows in [("control", "(5, 2), (6, 2)"), ("t", "(5, 2)")]:
+            cluster.sql(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, v BIGINT)")
+            cluster.run("load", table, "-", "--format=csv", "--load-id=mistaken", input="id,v\n5,99\n")
+            cluster.sql(f"INSERT INTO {table} VALUES {rows} ON CONFLICT DO NOTHING")
+        cluster.manage("down")
+    cluster.manage("up")
+    for table in ["control", "t"]:
+        undo = cluster.run("undo", table, "mistaken", check=False)
+        assert cluster.sql(f"SELECT v FROM {table} WHERE id = 5") == [[99 if undo.returncode else 2]], table
