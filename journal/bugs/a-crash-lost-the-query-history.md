@@ -18,3 +18,6 @@ Loading every few seconds, or stashing in the catalog, was weighed: either makes
 
 **Weighed again, and not built.** A change could wait until its beginning is on a worker. Copies hold only ended rows, so that takes a second kind of copy and its recovery, and a further sync for each change.
 It would not save a query under way, which is what `test_W05_*` shows. A change of a table does have its user and its time in the catalog, and so in `DESCRIBE HISTORY`.
+
+**Why it stays open.** With the coordinator's disk gone, a row can only come from another machine. So that machine must have heard before the action began, and the action must wait for it: in `test_W05_*`, for a worker that is paused.
+A query that waits for a second machine fails the promise that it ends wherever a copy of its rows is in reach, and one that waits only for a while loses its row in the same test. Sending beginnings without waiting would narrow the loss to a second, and was not built.

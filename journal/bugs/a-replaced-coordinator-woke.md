@@ -67,4 +67,4 @@ Its queries go on. The wait ends when those workers answer, refuse connections o
 
 **Cost.** If a machine with the coordinator and a worker dies, changes through the replacement end with `outcome_unknown` until that worker is retired.
 
-**What is left.** The wait is kept in memory, so a restart of the replacement ends it. A worker that is stopped then, and is started again where it reaches only the old coordinator, still vouches for that.
+**What is left.** A worker that is stopped during the wait, and is started again where it reaches only the old coordinator, still vouches for that.

@@ -31,3 +31,19 @@ In each, the same bytes are right under either meaning, so the only fix is to re
 | FA17, in an earlier release's table, or a copy that has had a file since | A table whose files had plain numbers | Neither has a currency in its record, and one load may mix plain numbers with amounts. |
 | W24: a long load that left no note | A finished load, after which the same command must load again | The catalog is the same. |
 | W25: a backup with no ids | | Its restore is refused already, unless `--without-load-ids` accepts just this. |
+
+### Why no rule can do better
+
+A load sees a file's bytes, its flags and the table. Each row above gives two users who send the same three, and want different tables. So any rule gives both the same: one's table, or a refusal.
+The only choice is whether to refuse, and a refusal is of both users. It was judged by who the second is:
+
+| Bug | A rule that passes its test must refuse |
+|---|---|
+| W14 | Every file in which a row with a NULL key happens to equal the sum of those above it |
+| W15, W16 | Every column of prices that end in 0, and every `DECIMAL` with three places, such as Ballpark's own CSV of one |
+| W17 | Every Parquet file that is named by itself |
+| W08 | Every quotient that is inserted into a `DECIMAL(18, 3)`, and every double that is loaded into a `FLOAT`. The column's type is the user's word that it may round. |
+| W18 | `'12:30:00' <= '12:30'` of two texts, which is false in DuckDB and PostgreSQL. Its test asks for true. |
+| W24 | Every second `load` of a file, which is documented to load it again |
+
+For W08, W18, W24 and W25 the fact that would tell the two apart was never stored, and this release stores it. So they end with the last table or backup of an earlier one.

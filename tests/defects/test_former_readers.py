@@ -6,7 +6,7 @@ from test_clients_and_rights import ONE, attempt, run, user
 
 @pytest.fixture(scope="module")
 def cluster(module_up):
-    cluster = module_up(f"{ONE} --coordinator-flag=--history-seconds=1")
+    cluster = module_up(f"{ONE} --coordinator-flag=--history-seconds=1 --coordinator-flag=--versions-seconds=3600")
     cluster.ada, cluster.bo = user(cluster, "ada"), user(cluster, "bo")
     return cluster
 

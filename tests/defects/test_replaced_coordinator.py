@@ -190,7 +190,12 @@ def test_FD11_a_replacement_acknowledges_nothing_while_a_silent_worker_could_vou
         cluster.pause("coordinator-0")
         cluster.pause("worker-2")
 
-    with replacement(cluster, meanwhile=cut_off_the_old_one) as (url, _):
+    with replacement(cluster, meanwhile=cut_off_the_old_one) as (url, first), contextlib.ExitStack() as afterwards:
+        if way_on == "retire":
+            first.kill()
+            first.wait()
+            afterwards.callback(afterwards.enter_context(subprocess.Popen(first.args)).kill)
+            eventually(lambda: count(cluster, url) == 0)
         last = cluster.last("INSERT INTO t VALUES (1)", url=url)
         assert last["error"]["code"] == "outcome_unknown" and "worker-2" in last["error"]["message"]
         if way_on == "retire":

@@ -151,9 +151,7 @@ impl Metastore {
         }
         self.make_sure().await?;
         self.require_no_other_catalog().await?;
-        if self.doubts.lost_number.load(Relaxed) > self.catalog.known().version {
-            self.note_predecessors().await;
-        }
+        self.note_predecessors(self.doubts.lost_number.load(Relaxed) > self.catalog.known().version).await;
         patiently(|| self.catalog.enrol(&self.name, &self.address)).await?;
         patiently(|| self.skip_lost_numbers()).await?;
         if self.doubts.is_trusted() && !self.bears_out(&self.marks.get()) {

@@ -3,9 +3,11 @@
 //! One with an embedded catalog answers on the word of any one worker, since that may have the only copies in reach. So its
 //! replacement acknowledges nothing until every worker that may be running has noted a change that the old catalog lacks.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
+use std::fs;
 
 use ballpark_catalog::Worker;
+use ballpark_storage::replace_file;
 use futures::future::join_all;
 use itertools::Itertools;
 use tokio::time::timeout;
@@ -14,6 +16,9 @@ use super::marks::NOTE_WITHIN;
 use super::trust::{Reply, knock};
 use super::waits::names_of;
 use crate::Metastore;
+
+/// It has the predecessors, so that a restart does not end the wait.
+const FILE: &str = "predecessors";
 
 #[derive(Default)]
 pub(super) struct Fence {
@@ -24,19 +29,20 @@ pub(super) struct Fence {
 }
 
 impl Metastore {
-    /// For one that has filled its catalog from the mirrors.
-    pub(super) async fn note_predecessors(&self) {
-        if self.catalog.folder().await.is_some() {
-            let others = self
-                .catalog
-                .known()
-                .coordinators
-                .values()
-                .filter(|it| **it != self.address)
-                .cloned()
-                .collect();
-            self.witnesses.fence.lock().await.predecessors = others;
+    /// At a start. One that has filled its catalog from the mirrors may have replaced the others that those list.
+    pub(super) async fn note_predecessors(&self, has_caught_up: bool) {
+        let noted = fs::read_to_string(self.dir.join(FILE)).unwrap_or_default();
+        let mut addresses = BTreeSet::from_iter(noted.lines().map(String::from));
+        if has_caught_up && self.catalog.folder().await.is_some() {
+            addresses.extend(self.catalog.known().coordinators.values().cloned());
         }
+        addresses.remove(&self.address);
+        if !addresses.is_empty()
+            && let Err(error) = replace_file(&self.dir, FILE, addresses.iter().join("\n").as_bytes())
+        {
+            tracing::warn!(%error, "could not note which coordinators this one has replaced");
+        }
+        self.witnesses.fence.lock().await.predecessors = Vec::from_iter(addresses);
     }
 
     /// Once a change has been marked as acknowledged. The error says whom it waits for.
@@ -69,6 +75,7 @@ impl Metastore {
             }
         }
         predecessors.clear();
+        _ = fs::remove_file(self.dir.join(FILE));
         Ok(())
     }
 }

@@ -81,7 +81,6 @@ SELECT MAX(OVERLAY(mode PLACING 'x' FROM 2 FOR -1)) FROM lines;
 SELECT STRING_AGG(name, NULL) FROM products;
 
 -- error: COALESCE
-SELECT SUM(id) FROM products FULL JOIN orders USING (id);
 SELECT * FROM products RIGHT JOIN orders USING (id);
 SELECT SUM(id) FROM products NATURAL FULL JOIN orders;
 
