@@ -3,7 +3,6 @@
 //! A repeat cannot be planned first: what it names may have been renamed or dropped since, by itself or by others. So the
 //! statement's own entry begins with a [`StatementRecord`], which is found by the id, the user and the text.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use ballpark_error::{Code, Error, Result};
@@ -104,9 +103,10 @@ pub struct SavedStatement {
 const NONE_SINCE: &str = "none since";
 
 impl SavedStatement {
-    /// Comes before a table's own. Those that have changed it since the backup are taken back with it, and so may run again.
-    pub fn none_since_backup_of(table: &str) -> Self {
-        Self { key: NONE_SINCE.into(), subject: Subject::Table(table.into()), outcome: String::new() }
+    /// Comes before the backup's own, once the table is there. Those that changed its predecessor since the backup have been
+    /// taken back, and so may run again. A table's id is the version that made it.
+    pub fn none_since_backup_of(table: &str, table_id: u64) -> Self {
+        Self { key: NONE_SINCE.into(), subject: Subject::Table(table.into()), outcome: table_id.to_string() }
     }
 
     /// One that found nothing to do names its table only in its outcome.
@@ -149,15 +149,16 @@ impl Statements {
 
     /// Those that are there already stay as they are.
     pub fn restore(&mut self, saved: &[SavedStatement], version: u64) {
-        let restored = HashSet::<_>::from_iter(
-            saved.iter().filter(|it| it.key == NONE_SINCE).map(|it| it.subject.name()),
-        );
-        // A DROP that was sent again would take the restored table.
-        retain(&mut self.0, |_, done| {
-            !restored.contains(&done.subject.name())
-                || done.subject.is_rows()
-                || done.outcome.starts_with("dropped")
-        });
+        for table in saved.iter().filter(|it| it.key == NONE_SINCE) {
+            let made = table.outcome.parse().unwrap_or(0);
+            // A DROP that was sent again would take the restored table.
+            retain(&mut self.0, |_, done| {
+                done.subject.name() != table.subject.name()
+                    || done.version >= made
+                    || done.subject.is_rows()
+                    || done.outcome.starts_with("dropped")
+            });
+        }
         for (key, it) in saved.iter().filter_map(|it| Some((it.key()?, it))) {
             let done =
                 Done { subject: it.subject.clone(), table_id: None, version, outcome: it.outcome.clone() };

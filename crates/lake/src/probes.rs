@@ -43,13 +43,13 @@ impl Reading {
         Ok(Arc::new(some).first_rows(files)?.is_some())
     }
 
-    /// The names of those by which these files' rows can be sought in the table.
-    pub fn compared_columns(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<String>> {
+    /// Those by which these files' rows can be sought in the table.
+    pub fn compared_columns(self: &Arc<Self>, files: Vec<File>, table: &Schema) -> Result<Vec<Field>> {
         let Some(rows) = self.first_rows(files)? else { return Ok(Vec::new()) };
         let columns = rows.schema_ref().fields().iter().zip(rows.columns());
         Ok(columns
             .filter(|(it, values)| is_compared(it, values, table))
-            .map(|(it, _)| it.name().clone())
+            .map(|(it, _)| Field::clone(it))
             .collect())
     }
 
@@ -71,6 +71,9 @@ impl Reading {
                 .filter_map(|(field, values)| {
                     let text =
                         array_value_to_string(values, row).ok().filter(|it| it.len() <= COMPARED_BYTES)?;
+                    let has_usual_year =
+                        text.get(..4).is_some_and(|year| year.bytes().all(|it| it.is_ascii_digit()));
+                    (has_usual_year || !field.data_type().is_temporal()).then_some(())?;
                     let (name, text) = (quoted(field.name()), text.replace('\'', "''"));
                     match column_type_name(field) {
                         // JSON cannot be compared.

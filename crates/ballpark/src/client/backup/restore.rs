@@ -246,7 +246,6 @@ async fn restore_from(
     }
     progress.note(client, &identity).await?;
     statements.retain(|it| names.is_empty() || names.iter().any(|name| it.is_about(name)));
-    statements.splice(..0, due.iter().map(|name| SavedStatement::none_since_backup_of(name)));
     for some in statements.chunks(STATEMENTS_AT_ONCE) {
         client.put(&["statements"], &some.to_vec()).await?;
     }
@@ -275,6 +274,7 @@ async fn restore_from(
         }
         if are_in.contains(&definition.name) {
             println!("An earlier run has restored {}.", printable_lines(&definition.name));
+            free_later_ids(client, &definition.name, &statements).await?;
             if owed.is_noted(client).await? {
                 restore_owner(client, table).await?;
                 if !has_retention(client, &definition.name).await? {
@@ -305,6 +305,7 @@ async fn restore_from(
                 let rows = thousands(rows.map_err(|error| error.during(&definition.name))?);
                 are_in.insert(definition.name.clone());
                 println!("Restored {rows} rows into {}.", printable_lines(&definition.name));
+                free_later_ids(client, &definition.name, &statements).await?;
                 restore_owner(client, table).await?;
                 restore_retention(client, table).await?;
             }
@@ -429,6 +430,14 @@ fn as_backed_up(schema: &Schema, files: &BTreeMap<String, String>) -> SchemaRef 
 
 fn no_rows(schema: SchemaRef) -> Source {
     Source { schema, batches: Box::new(std::iter::empty()) }
+}
+
+/// Leaves a restored table's name only the ids of the backup's statements, in one step.
+async fn free_later_ids(client: &Client, table: &str, saved: &[SavedStatement]) -> Result<()> {
+    let Some(id) = client.sources(table, None).await?.table_id else { return Ok(()) };
+    let own = saved.iter().filter(|it| it.subject.name() == Some(table)).cloned();
+    let all = [SavedStatement::none_since_backup_of(table, id)].into_iter().chain(own).collect_vec();
+    client.put(&["statements"], &all).await.map(drop)
 }
 
 async fn restore_owner(client: &Client, table: &BackedUpTable) -> Result<()> {

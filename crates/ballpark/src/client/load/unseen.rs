@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow_schema::SchemaRef;
+use arrow_schema::{Field, SchemaRef};
 use ballpark_error::{Code, Error, Result};
 use ballpark_lake::Reading;
 use ballpark_sql::quoted;
@@ -16,7 +16,17 @@ use crate::client::update::{Cell, Query};
 
 /// So many of the table's rows are sought in the files, each by so many of its columns.
 const SOUGHT_ROWS: usize = 1000;
-const COMPARED_COLUMNS: usize = 100;
+const COMPARED_COLUMNS: usize = 64;
+
+/// The column's values, with NULL for a time that may be too far away to be written.
+fn spellable(column: &Field) -> String {
+    match quoted(column.name()) {
+        name if column.data_type().is_temporal() => {
+            format!("CASE WHEN {name} > '0002-01-01' AND {name} < '9999-01-01' THEN {name} END")
+        }
+        name => name,
+    }
+}
 
 impl Job<'_> {
     /// The copy may have left most rows out, or have many others, so each side is sought in the other. An upsert would not double them,
@@ -60,14 +70,17 @@ impl Job<'_> {
         let (sent, files, table) = (reading.clone(), self.files.clone(), table.clone());
         let compared =
             spawn_blocking(move || sent.compared_columns(files, &table)).await.map_err(Error::bug)??;
-        let compared = compared.iter().take(COMPARED_COLUMNS).map(|it| quoted(it)).collect_vec();
+        let compared = compared.iter().take(COMPARED_COLUMNS).collect_vec();
         if compared.is_empty() {
             return Ok(false);
         }
-        let values = compared.iter().map(|it| format!("COALESCE(md5(CAST({it} AS VARCHAR)), '')"));
+        let values =
+            compared.iter().map(|it| format!("COALESCE(md5(CAST({} AS VARCHAR)), '')", spellable(it)));
         let digest = format!("md5(concat_ws(' ', {}))", values.format(", "));
-        let (columns, name) =
-            (compared.join(", "), quoted(&self.client.stored_name(&self.target.table).await?));
+        let (columns, name) = (
+            compared.iter().map(|it| quoted(it.name())).join(", "),
+            quoted(&self.client.stored_name(&self.target.table).await?),
+        );
         let sql = format!(
             "SELECT {digest} FROM (SELECT {columns} FROM {name} ORDER BY random() LIMIT {SOUGHT_ROWS})"
         );
