@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use ballpark_error::{Error, Result};
+use ballpark_error::{Code, Error, Result};
 use ballpark_plan::ExactPlan;
 use ballpark_sql::{Moved, fully_reduced, may_be_swept, may_drop_pairs, swept};
 use ballpark_transport::Peers;
@@ -23,6 +23,7 @@ use crate::optimize::{Network, with_inputs};
 use crate::physical::{Manner, Member, RECEIPTS, Setting};
 use crate::scan::{Fractions, Pieces, Reader};
 use crate::steps::{Results, Steps};
+use crate::unpaired::{may_be_unpaired, unpaired};
 use crate::{Sink, answer};
 
 /// For each so many members.
@@ -66,14 +67,8 @@ pub enum Joins {
     AsTheyAre,
 }
 
-pub enum Outcome {
-    Answer(RecordBatch),
-    /// Two members that the coordinator can reach, but not the one the other.
-    Estranged([String; 2]),
-}
-
 impl Attempt<'_> {
-    pub async fn run(&self, allowance: Allowance) -> Result<Outcome> {
+    pub async fn run(&self, allowance: Allowance) -> Result<RecordBatch> {
         let (Shared { asker, peers, plan, .. }, was_crowded) = (self.query, self.was_crowded);
         let (Asker { query, user, since }, row_bytes) = (*asker, plan.row_bytes);
         let host = Host {
@@ -89,7 +84,7 @@ impl Attempt<'_> {
         let sandbox = Sandbox::open(allowance.in_manner(self.manner), *asker, was_crowded).await?;
         let host_on = async |member: &String| {
             let unheard = peers.run(member, &host).await?;
-            Ok(Outcome::Estranged([member.clone(), unheard]))
+            Err(Error::transient(Code::Unreachable, format!("the worker at {member} cannot reach {unheard}")))
         };
         let members = Members {
             attempt: host.attempt,
@@ -100,7 +95,7 @@ impl Attempt<'_> {
         };
         let answer = async {
             match self.answer(&members, &sandbox).await {
-                Ok(rows) => Ok(Outcome::Answer(rows)),
+                Ok(rows) => Ok(rows),
                 Err(error) => Err(members.explain(error).await),
             }
         };
@@ -140,9 +135,10 @@ impl Attempt<'_> {
                 if may_drop_pairs(&logical) {
                     logical = fully_reduced(logical, moved).map_err(Error::bug)?;
                 }
-                logical = swept(logical, moved).map_err(Error::bug)?;
+                logical = swept(logical, moved).and_then(|it| unpaired(it, moved)).map_err(Error::bug)?;
             }
-            let is_watched = joins == Joins::Watched && (may_drop_pairs(&logical) || may_be_swept(&logical));
+            let is_watched = joins == Joins::Watched
+                && (may_drop_pairs(&logical) || may_be_swept(&logical) || may_be_unpaired(&logical));
             let spare_pairs = is_watched.then_some(SPARE_PAIRS.0 + SPARE_PAIRS.1 * share);
             let logical = with_inputs(logical, &plan, &pieces)?;
             let planner = setting.into_planner(known, pieces, spare_pairs);

@@ -5,6 +5,7 @@
 //! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
 //! A coordinator that is stopped may never be back, so it hands its files to another, or else loads them. If it can do
 //! neither, it stashes them in the catalog, from where any coordinator loads them. Workers keep `copies` meanwhile.
+//! What a full disk refuses is handed over or stashed at once.
 
 mod copies;
 mod entry;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +44,8 @@ use crate::load::{LoadRequest, Rows};
 const WRITE_EVERY: Duration = Duration::from_millis(5);
 /// A loss of power, no more than this.
 const SYNC_EVERY: Duration = Duration::from_millis(250);
+/// A crash on a full disk, no more than this.
+const PASS_ON_EVERY: Duration = Duration::from_secs(1);
 const LOAD_EVERY: Duration = Duration::from_secs(600);
 /// A query's first line is due at once, so a reader does not wait long for the latest entries.
 const READER_WAITS: Duration = Duration::from_secs(1);
@@ -78,6 +82,10 @@ impl Request for HandOver {
     type Reply = ();
 }
 
+fn no_room_to_stash() -> Error {
+    Error::transient(Code::CatalogUnavailable, "the catalog cannot take the file")
+}
+
 pub fn routes(router: Router, writes: &Arc<Writes>) -> Router {
     router
         .call(with(writes, |writes, LoadHistory| writes.load_history_aside()))
@@ -104,6 +112,7 @@ impl Writes {
         let _loading = self.history_log.loading.lock().await;
         // A stop must not make the table: a new cluster that is then restored into would keep it in place of the backup's.
         let has_table = self.catalog.known().tables.contains_key(QUERY_HISTORY);
+        while self.pass_on_refused().await? {}
         for path in self.sealed_history().await? {
             let is_small = fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
             let is_taken = match id_of(&path).filter(|_| is_small) {
@@ -123,23 +132,45 @@ impl Writes {
 
     async fn stash_history(&self) -> Result<()> {
         for path in self.sealed_history().await? {
-            let stashed: usize = self.catalog.known().stashed_history.values().map(|lines| lines.len()).sum();
-            let has_room = stashed as u64 + fs::metadata(&path)?.len() <= MOST_HANDED_BYTES;
-            let Some(id) = id_of(&path).filter(|_| has_room && self.has_caught_up()) else {
-                return Err(Error::transient(Code::CatalogUnavailable, "the catalog cannot take the file"));
-            };
-            let (id, lines, known) = (id.as_u128(), fs::read(&path)?, self.catalog.known());
-            // This may be a copy of a file that is there already.
-            let version = match known.stashed_history.get(&id) {
-                Some(stashed) if stashed.len() >= lines.len() => known.version,
-                _ => self.catalog.commit(Change::StashHistory { id, lines }).await?.version,
-            };
+            self.require_room_to_stash(fs::metadata(&path)?.len())?;
+            let id = id_of(&path).ok_or_else(no_room_to_stash)?;
+            let version = self.stash(id, fs::read(&path)?).await?;
             // Until the entry is witnessed, a rollback of the catalog could lose it. Both copies load under one id.
             if self.witness(version).await.is_ok() {
                 fs::remove_file(path)?;
             }
         }
         Ok(())
+    }
+
+    fn require_room_to_stash(&self, bytes: u64) -> Result<()> {
+        let stashed: usize = self.catalog.known().stashed_history.values().map(|lines| lines.len()).sum();
+        let has_room = stashed as u64 + bytes <= MOST_HANDED_BYTES;
+        (has_room && self.has_caught_up()).then_some(()).ok_or_else(no_room_to_stash)
+    }
+
+    /// Returns a version of the catalog that has it.
+    async fn stash(&self, id: uuid::Uuid, lines: Vec<u8>) -> Result<u64> {
+        let (id, known) = (id.as_u128(), self.catalog.known());
+        // This may be a copy of a file that is there already.
+        Ok(match known.stashed_history.get(&id) {
+            Some(stashed) if stashed.len() >= lines.len() => known.version,
+            _ => self.catalog.commit(Change::StashHistory { id, lines }).await?.version,
+        })
+    }
+
+    /// Gives what the disk has refused to another coordinator, or else to the catalog. Says whether there was any.
+    /// The caller holds `loading`.
+    async fn pass_on_refused(&self) -> Result<bool> {
+        let history = self.history_log.clone();
+        let Some((id, lines)) = blocking(move || Ok(history.refused()?)).await? else { return Ok(false) };
+        if !self.hand_to_any(HandOver { id, lines: lines.clone() }).await {
+            self.require_room_to_stash(lines.len() as u64)?;
+            self.witness(self.stash(id, lines.into()).await?).await?;
+        }
+        let history = self.history_log.clone();
+        spawn_blocking(move || history.forget_refused()).await.map_err(Error::bug)?;
+        Ok(true)
     }
 
     async fn sealed_history(&self) -> Result<Vec<PathBuf>> {
@@ -181,12 +212,26 @@ impl Writes {
 
     /// Runs for as long as the coordinator does.
     pub async fn keep_history(&self) {
+        let refusals = Notify::new();
+        let bypassing = async {
+            loop {
+                refusals.notified().await;
+                let loading = self.history_log.loading.lock().await;
+                if let Err(error) = self.pass_on_refused().await {
+                    tracing::warn!(%error, "cannot pass on the history of queries that the disk has refused");
+                    refusals.notify_one();
+                }
+                drop(loading);
+                sleep(PASS_ON_EVERY).await;
+            }
+        };
         let writing = async {
             loop {
                 self.history_log.news.notified().await;
                 let history = self.history_log.clone();
                 if let Ok(Err(error)) = spawn_blocking(move || history.write()).await {
                     tracing::warn!(%error, "cannot write the history of queries");
+                    refusals.notify_one();
                     sleep(SYNC_EVERY).await;
                 }
                 self.history_log.written.send_replace(());
@@ -207,7 +252,14 @@ impl Writes {
                 let _ = self.load_history().await;
             }
         };
-        tokio::join!(self.copy_history(), self.keep_recovering_history(), syncing, writing, loading);
+        tokio::join!(
+            self.copy_history(),
+            self.keep_recovering_history(),
+            syncing,
+            writing,
+            bypassing,
+            loading
+        );
     }
 
     /// The load goes on if its caller stops waiting.
@@ -232,6 +284,13 @@ impl Writes {
 
     /// Those in the catalog and this coordinator's own.
     async fn load_history_files(&self, latest: &Snapshot) -> Result<()> {
+        // Whoever takes them may have loaded its own already.
+        if self.pass_on_refused().await? {
+            return Err(Error::transient(
+                Code::DiskFull,
+                "its disk is full, so its latest rows are elsewhere",
+            ));
+        }
         for (id, lines) in latest.stashed_history.clone() {
             self.load_history_lines(&uuid::Uuid::from_u128(id).to_string(), io::Cursor::new(lines)).await?;
             self.catalog.commit(Change::DropStashedHistory { id }).await?;
