@@ -8,6 +8,6 @@
 
 **Cause.** The fix of [KI01](ki01-a-restored-table-kept-later-statement-ids.md) frees the ids before any rows are loaded (`none_since_backup_of` in crates/ballpark/src/client/backup/restore.rs), and by the table's name. Nothing gives them back to the dropped table.
 
-**Fix.** Open. They could be freed in the entry that publishes the table.
+**Fix.** [The ids are freed](ki01-a-restored-table-kept-later-statement-ids.md) only once the table is there.
 
 **Test.** `KK01` in tests/defects/test_restores_syncs_and_links.py. Its control makes no restore. It passes on 242eba6c.

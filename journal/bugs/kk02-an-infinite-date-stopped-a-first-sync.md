@@ -8,6 +8,6 @@
 
 **Cause.** `is_in_files` in crates/ballpark/src/client/load/unseen.rs casts each compared column to text, and so does `conditions_of_first_rows` in crates/lake/src/probes.rs. A search that fails now ends the `sync`.
 
-**Fix.** Open. Dates and times could be compared as numbers.
+**Fix.** A time outside the years 2 to 9998 is left out of the comparison.
 
 **Test.** `KK02` in tests/defects/test_restores_syncs_and_links.py. Its control has an ordinary date. It passes on 242eba6c.

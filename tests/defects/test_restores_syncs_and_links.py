@@ -12,7 +12,6 @@ from test_clients_and_rights import ONE, run
 from test_cuts_between_workers import EVENTS, Query, nft, wired  # noqa: F401
 
 
-@pytest.mark.xfail(reason="KK01: a restore that fails has freed the ids of the dropped table's statements")
 @pytest.mark.parametrize(
     "statement", ["CREATE OR REPLACE TABLE {} AS SELECT 7 AS id, 7 AS v", "ALTER TABLE {} DROP COLUMN v"]
 )
@@ -36,7 +35,6 @@ def test_KK01_a_restore_that_fails_frees_no_statements_id(up, tmp_path, statemen
         assert cluster.sql(f"SELECT * FROM {table} ORDER BY id") == rows, table
 
 
-@pytest.mark.xfail(reason="KK02: the search for a copy's rows writes each date as text")
 def test_KK02_a_first_sync_adds_to_a_table_that_has_an_infinite_date(up, tmp_path):
     cluster = up(ONE)
     for table, day in [("control", 20_000), ("t", 2**31 - 1)]:
