@@ -33,7 +33,6 @@ def require_right_or_refused(cluster, sql):
         raise StillOpen(difference) from None
 
 
-@still_open("KJ01: an alias is taken for the column that differs from it only by capitals")
 @pytest.mark.parametrize(
     "sql",
     [
@@ -48,7 +47,6 @@ def test_KJ01_a_column_with_capitals_beside_an_alias(cluster, sql):
     require_right_or_refused(cluster, sql)
 
 
-@still_open("KJ02: a union by name keeps two names apart that differ only by capitals")
 def test_KJ02_a_union_by_name_of_a_column_with_capitals(cluster):
     require_right_or_refused(
         cluster, "SELECT SUM(amount) FROM (SELECT amount FROM {} UNION ALL BY NAME SELECT amount FROM lower) u"
@@ -97,7 +95,6 @@ def require_rows_or_refusal(cluster, statement, table, rows):
         raise StillOpen(found)
 
 
-@still_open("KJ05: a part of a DELETE .. USING is tried without its table, and then finds a column with capitals")
 def test_KJ05_a_delete_using_takes_the_rows_that_its_join_has(cluster):
     cluster.sql("CREATE TABLE marks AS SELECT id, CASE WHEN id = 1 THEN 'old' ELSE 'new' END AS status FROM lower")
     delete = "DELETE FROM orders USING marks WHERE marks.id = orders.id AND {} = 'old'"
@@ -107,16 +104,13 @@ def test_KJ05_a_delete_using_takes_the_rows_that_its_join_has(cluster):
         require_rows_or_refusal(cluster, delete.format(name), "orders", [[0, "old"], [2, "old"], [3, "old"]])
 
 
-@still_open("KJ06: a view's column with capitals is found only while some table has one too")
-def test_KJ06_a_view_outlives_a_table_that_it_does_not_read(up):
+def test_KJ06_a_view_needs_no_table_that_it_does_not_read(up):
     cluster = up("--workers 1")
     cluster.sql('CREATE TABLE unrelated AS SELECT 1 AS "Other"')
     cluster.sql("CREATE TABLE t AS SELECT 7 AS id")
     cluster.sql('CREATE VIEW named AS SELECT id AS "Number" FROM t')
-    cluster.sql("CREATE VIEW report AS SELECT number FROM named")
-    assert cluster.sql("SELECT * FROM report") == [[7]]
+    with pytest.raises(Refused, match="Number"):
+        cluster.sql("CREATE VIEW report AS SELECT number FROM named")
+    cluster.sql('CREATE VIEW report AS SELECT "Number" FROM named')
     cluster.sql("DROP TABLE unrelated")
-    try:
-        assert cluster.sql("SELECT * FROM report") == [[7]]
-    except Refused as refusal:
-        raise StillOpen(refusal) from None
+    assert cluster.sql("SELECT * FROM report") == [[7]]

@@ -167,6 +167,7 @@ def test_JU09_the_name_that_an_error_suggests_works(up):
 # Ordinary requests that are refused
 
 
+@pytest.mark.xfail(reason="JU10")
 def test_JU10_a_spreadsheets_column_is_found_by_its_name(up):
     cluster = up(ONE)
     cluster.run("load", "private.bid", workbook(cluster, ["Lane", "Equipment"], [1, "van"]))

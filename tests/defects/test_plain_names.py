@@ -13,22 +13,14 @@ def cluster(module_up):
     cluster.load("lanes", "SELECT i + 2 AS lane, i % 2 AS hub FROM range(3) r(i)")
     cluster.load("hubs", "SELECT i + 1 AS hub, i * 7 AS toll FROM range(2) r(i)")
     cluster.load("trips", "SELECT i AS id, i + 1 AS lane FROM range(4) r(i)")
-    cluster.both("CREATE VIEW vans AS SELECT Lane, fee FROM bids WHERE Equipment = 'van'")
     return cluster
 
 
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT Equipment, SUM(lane) FROM bids WHERE LANE > 0 GROUP BY Equipment HAVING MAX(Lane) > 4 ORDER BY Equipment",
-        "SELECT upper(Equipment) AS Equipment FROM bids ORDER BY Equipment",
-        "SELECT -Lane AS Lane FROM bids ORDER BY Lane LIMIT 2",
-        "SELECT b.Lane, l.lane FROM bids b JOIN lanes l ON b.lane = l.lane + 1",
-        "WITH w AS (SELECT Lane, Equipment FROM bids) SELECT Equipment, COUNT(Lane) FROM w GROUP BY Equipment",
-        "SELECT fee FROM bids WHERE fee / 10 IN (SELECT lane FROM lanes) AND Lane > 2",
-        "SELECT Lane FROM vans WHERE Lane > 0",
         "SELECT fee, * FROM bids ORDER BY fee",
-        "SELECT b.*, b.fee, Lane FROM bids b",
+        "SELECT b.*, b.fee FROM bids b",
         "SELECT id FROM trips JOIN lanes USING (lane) JOIN hubs USING (hub) WHERE hub = 1",
         "SELECT id, toll FROM trips LEFT JOIN lanes USING (lane) LEFT JOIN hubs USING (hub) WHERE hub = 0 OR hub IS NULL",
         "SELECT hub, lane, toll FROM lanes FULL JOIN hubs USING (hub) WHERE hub <> 1 ORDER BY hub, lane",

@@ -166,8 +166,7 @@ impl<'a> Names<'a> {
     }
 
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
-        let may_help =
-            |it: &&Snapshot| bare_calls::are_in(&statement) || retries::may_help(&mut statement, it);
+        let may_help = |_: &&Snapshot| bare_calls::are_in(&statement) || retries::may_help(&mut statement);
         let Some(snapshot) = self.snapshot.filter(may_help) else {
             return self.plan_in_any_spelling(statement);
         };
