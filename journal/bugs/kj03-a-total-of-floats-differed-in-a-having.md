@@ -10,4 +10,4 @@
 
 **Test.** `KJ03` in tests/defects/test_capitals_and_totals.py.
 
-**Open.**
+**Fix.** Such a query has no estimates either, if a block takes the total that a CTE or a view in one of those subqueries does.

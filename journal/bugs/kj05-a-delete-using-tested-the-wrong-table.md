@@ -10,4 +10,4 @@
 
 **Test.** `KJ05` in tests/defects/test_capitals_and_totals.py.
 
-**Open.**
+**Fix.** The fix of JU10 is undone, so such a name is refused again.

@@ -53,7 +53,6 @@ def test_KJ02_a_union_by_name_of_a_column_with_capitals(cluster):
     )
 
 
-@still_open("KJ03: a total of floats is taken once by a block and once for another block")
 def test_KJ03_a_total_of_floats_equals_itself_in_a_having(cluster):
     cluster.load("events", "SELECT i AS id, sin(i) * exp(i % 20) AS f FROM range(300000) r(i)")
     sql = """WITH t AS (SELECT SUM(f) AS total FROM events)

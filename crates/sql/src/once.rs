@@ -167,6 +167,19 @@ fn float_totals(step: &LogicalPlan) -> Vec<AggregateFunction> {
     }
 }
 
+/// Whether a plan uses a CTE or a view that takes a total of floats which this aggregate takes too.
+pub fn names_total_of(plan: &LogicalPlan, aggregate: &LogicalPlan) -> bool {
+    let (totals, mut is_named) = (float_totals(aggregate), false);
+    let is_same = |step: &LogicalPlan| {
+        Ok(step.inputs() == aggregate.inputs() && float_totals(step).iter().any(|it| totals.contains(it)))
+    };
+    _ = plan.apply_with_subqueries(|step| {
+        is_named |= matches!(step, LogicalPlan::SubqueryAlias(_)) && step.exists(is_same)?;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    is_named
+}
+
 /// Whether two of these plans take the same total of floats, so that they might not agree if each were run by itself.
 pub fn share_a_total<'a>(plans: impl Iterator<Item = &'a LogicalPlan>) -> bool {
     let totals = |plan: &LogicalPlan| {

@@ -47,6 +47,9 @@ pub fn blocks(query: &Typed, avoided: &Avoided) -> Planned<(LogicalPlan, Vec<Blo
     if cutter.blocks.len() > MOST_BLOCKS {
         return obstacle("it has too many aggregations to read them all at once");
     }
+    if cutter.takes_a_total_twice() {
+        return obstacle("it uses a total of floats in two ways, which must agree to the last digit");
+    }
     if !cutter.blocks.is_empty() {
         cutter.narrow(&query.with(outer.clone()).outer()?)?;
     }
@@ -165,6 +168,16 @@ impl Cutter<'_> {
         }
         let inputs = part.inputs.iter().zip(places).map(|(input, place)| (input.alias.clone(), vec![place]));
         Ok(Block { plan: plan.into(), inputs: inputs.collect(), deferred })
+    }
+
+    /// A subquery that is answered first is summed apart from the others, and from any block that is the same CTE.
+    fn takes_a_total_twice(&self) -> bool {
+        let deferred = self.blocks.iter().flat_map(|(_, block, _)| &block.deferred);
+        let is_a_block = |subquery: &LogicalPlan| {
+            self.blocks.iter().any(|(block, ..)| ballpark_sql::once::names_total_of(subquery, block))
+        };
+        deferred.clone().flat_map(|it| &it.written).any(is_a_block)
+            || ballpark_sql::once::share_a_total(deferred.flat_map(|it| &it.subqueries).map(|it| &it.logical))
     }
 
     /// Has each block read only for the groups that some use of it in the `outer` query lets through by their keys.

@@ -52,7 +52,7 @@ const TOO_MANY_KEYS: &str = "its subquery or window has a value for each of too 
 pub struct Deferred {
     pub subqueries: Vec<ExactPlan>,
     /// As they stand in `logical`.
-    written: Vec<LogicalPlan>,
+    pub(super) written: Vec<LogicalPlan>,
     pub(super) is_pooled: bool,
     logical: LogicalPlan,
     inputs: Vec<Input>,

@@ -23,7 +23,6 @@ use arrow::datatypes::SchemaRef;
 use ballpark_error::Result;
 use ballpark_finalize::outer::{Context, Outlook};
 use ballpark_finalize::{Answer, Asked, Found, Part};
-use ballpark_sql::once::share_a_total;
 use ballpark_sql::{Input, Obstacle, Planned, Typed, obstacle};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{JoinType, LogicalPlan};
@@ -34,7 +33,6 @@ use crate::{Avoided, ExactPlan, OnlinePlan, Statement, paths};
 
 const NOT_YET: &str = "A value that is taken over groups has them once the sample has met each of those often enough. \
                        If some are rare or never occur, join the groups to a list of those that matter.";
-const SHARED_TOTAL: &str = "it uses a total of floats in two ways, which must agree to the last digit";
 
 #[derive(Clone, Debug)]
 pub struct NestedPlan {
@@ -82,10 +80,6 @@ pub(crate) fn plan(query: &Typed, avoided: &Avoided, flat: Obstacle) -> Result<S
         Ok((cut, blocks, first)) => (query.with(cut), blocks, first),
         Err(obstacle) => return exactly(obstacle, false),
     };
-    let answered_first = blocks.iter().flat_map(|block| &block.deferred).flat_map(|it| &it.subqueries);
-    if share_a_total(answered_first.map(|it| &it.logical)) {
-        return exactly(Obstacle(SHARED_TOTAL.into()), false);
-    }
     let is_full =
         |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::Join(it) if it.join_type == JoinType::Full));
     if query.logical.exists(is_full)? {
