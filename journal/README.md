@@ -112,6 +112,8 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [Planning exact-only queries from statistics](planning-exact-queries.md)
 - [An exact-only query's work across a loss, and answers of any size](exact-work-across-a-loss.md)
 - [Everyday queries](everyday-queries.md)
+- [A GROUP BY spills by hash](groups-by-hash.md)
+- [Pairs that are only counted](pairs-that-are-only-counted.md)
 
 ## Scheduling and overload
 
@@ -131,6 +133,8 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [Queries that want all the memory](greedy-queries.md)
 - [An idle node gives its memory back](idle-memory.md)
 - [The worker that woke after a cancel](purging-memory.md)
+- [One governor for a worker's background work](one-governor.md)
+- [One judge of peers](one-judge-of-peers.md)
 
 ## Scale
 
@@ -160,6 +164,8 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [The catalog within etcd's quota](the-catalog-within-its-quota.md)
 - [Telling a cut from an outage](cut-off-or-outage.md)
 - [No wall clock is trusted](steady-clocks.md)
+- [Detours: a worker's broken link goes through a coordinator](detours.md)
+- [The catalog's history holds few of its snapshots](a-history-in-little-memory.md)
 
 ## Loading and correcting
 
@@ -178,6 +184,7 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [Deleted keys belong to their table](deleted-keys-belong-to-their-table.md)
 - [What taking back does with each part of a table](the-parts-of-a-table.md)
 - [A version has the time that most machines showed](the-time-of-a-version.md)
+- [One rule lets a writer's second attempt in](one-rule-for-second-attempts.md)
 
 ## Clients and access
 

@@ -1,11 +1,11 @@
-# JS05, JS06: work that outlives its cancel
+# JS05: a GROUP BY that spilled outlived its cancel
 
 **Found by.** A model tester of the limits, on one host.
 
-**How it showed.** A cancelled `GROUP BY` of 16 million groups kept a worker busy 3 s later (JS05). After a cancelled join, workers went on making a partner's codes for 5 s (JS06).
+**How it showed.** A cancelled `GROUP BY` of 16 million groups kept a worker busy 3 s later.
 
-**Cause.** The sort before a spill is one call that nothing interrupts. A request for codes lasts a minute, whatever becomes of its query.
+**Cause.** The sort before a spill is one call that nothing interrupts.
 
-**Test.** tests/defects/test_limits.py, by those ids.
+**Fix.** Groups [spill by hash](../groups-by-hash.md), a batch at a time.
 
-**Open.**
+**Test.** `JS05` in tests/defects/test_limits.py, and those of crates/exact/src/physical/groups.rs.

@@ -17,6 +17,8 @@ def cluster(module_up):
     cluster = module_up("--workers 3 --layout fixed")
     cluster.load("capitals", 'SELECT i AS "Id", i % 3 AS "Kind", i * 10 AS "Amount" FROM range(4) r(i)')
     cluster.load("lower", "SELECT i AS id, i % 3 AS kind, i * 10 AS amount FROM range(4) r(i)")
+    for table in ("capitals", "lower"):
+        cluster.both(f"CREATE VIEW view_of_{table} AS SELECT * FROM {table}")
     return cluster
 
 
@@ -44,6 +46,22 @@ def require_right_or_refused(cluster, sql):
     ids=["where", "select", "group", "order"],
 )
 def test_KJ01_a_column_with_capitals_beside_an_alias(cluster, sql):
+    require_right_or_refused(cluster, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT Kind, SUM(id) FROM {} WHERE ID > 0 GROUP BY Kind HAVING MAX(Id) > 1 ORDER BY Kind",
+        "SELECT abs(Kind - 1) AS Kind FROM {} ORDER BY Kind",
+        "SELECT -Id AS Id FROM {} ORDER BY Id LIMIT 2",
+        "SELECT c.Id, l.id AS other FROM {} c JOIN lower l ON c.id = l.id + 1",
+        "WITH w AS (SELECT Id, Kind FROM {}) SELECT Kind, COUNT(Id) FROM w GROUP BY Kind",
+        "SELECT 1 FROM {} WHERE 1 IN (SELECT id FROM lower) AND Id > 2",
+        "SELECT Id FROM view_of_{} WHERE Id > 0",
+    ],
+)
+def test_a_name_without_its_capitals_means_that_column_or_is_refused(cluster, sql):
     require_right_or_refused(cluster, sql)
 
 
