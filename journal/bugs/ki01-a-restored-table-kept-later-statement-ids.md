@@ -8,7 +8,7 @@
 
 **Cause.** `History::repeated` in crates/catalog takes a `Subject::NewTable` as done while any table has that name, and a `Subject::Table` for ever. A restore only adds the backup's ids.
 
-**Fix.** Once a table is restored, one entry frees the ids of the statements on its predecessors, and brings back the backup's. The first form of this freed them beforehand, so a restore that failed left an undropped table open to repeats (KK01). That of a `DROP` stays used, since its repeat would take the restored table.
+**Fix.** Once a table is restored, one entry frees the ids of the statements on its predecessors, and brings back the backup's. The first form of this freed them beforehand, so a restore that failed left an undropped table open to repeats (KK01). That of a `DROP` or a renaming (KK03) stays used, since its repeat would take the restored table.
 
 **Cost.** One more entry for each restored table.
 

@@ -8,6 +8,6 @@
 
 **Cause.** The fix of [KI01](ki01-a-restored-table-kept-later-statement-ids.md) frees every id whose subject is `t`, except a `DROP`'s (`Statements::restore` in crates/catalog/src/statements.rs). So the renaming of `t` runs again, and that of `t_new` does not.
 
-**Fix.** Open. A renaming takes a table away as a `DROP` does, so its id could stay used too.
+**Fix.** A restore leaves the id of a renaming used, as it does that of a `DROP`.
 
 **Test.** `KK03` in tests/defects/test_restores_syncs_and_links.py. Its control makes no restore. It passes on 242eba6c.

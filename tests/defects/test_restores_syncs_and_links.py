@@ -47,7 +47,6 @@ def test_KK02_a_first_sync_adds_to_a_table_that_has_an_infinite_date(up, tmp_pat
         assert cluster.sql(f"SELECT id FROM {table} ORDER BY id") == [[1], [2]], table
 
 
-@pytest.mark.xfail(reason="KK03: a restore frees the id of a renaming, whose repeat takes the restored table away")
 def test_KK03_a_swap_that_is_sent_again_leaves_a_restored_table_in_place(up, tmp_path):
     cluster = up(ONE)
     run(cluster, "CREATE TABLE control AS SELECT 1 AS id", "CREATE TABLE t AS SELECT 1 AS id")

@@ -135,6 +135,14 @@ struct Done {
     outcome: String,
 }
 
+impl Done {
+    /// Whether it was a DROP or a renaming. If that ran again, it would take a restored table away too.
+    fn took_table_away(&self) -> bool {
+        let altered = self.outcome.strip_prefix("altered ");
+        self.outcome.starts_with("dropped") || altered.is_some_and(|name| Some(name) != self.subject.name())
+    }
+}
+
 /// By [`StatementId::key`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Statements(OrdMap<(u128, u128), Arc<Done>>);
@@ -151,12 +159,11 @@ impl Statements {
     pub fn restore(&mut self, saved: &[SavedStatement], version: u64) {
         for table in saved.iter().filter(|it| it.key == NONE_SINCE) {
             let made = table.outcome.parse().unwrap_or(0);
-            // A DROP that was sent again would take the restored table.
             retain(&mut self.0, |_, done| {
                 done.subject.name() != table.subject.name()
                     || done.version >= made
                     || done.subject.is_rows()
-                    || done.outcome.starts_with("dropped")
+                    || done.took_table_away()
             });
         }
         for (key, it) in saved.iter().filter_map(|it| Some((it.key()?, it))) {
