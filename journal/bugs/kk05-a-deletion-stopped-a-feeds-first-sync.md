@@ -8,6 +8,6 @@
 
 **Cause.** Since the fix of KG05 an upsert is searched for too. `conditions_of_first_rows` in crates/lake/src/probes.rs samples deletions as rows, and leaves out their NULLs, so it asks only whether the table has that key.
 
-**Fix.** Open. A deletion that finds its row shows that the feed is not in yet, so deletions could be left out of the search.
+**Fix.** Only the records that store a row are compared, and the advice for an upsert does not name `--replace`.
 
 **Test.** `KK05` in tests/defects/test_restores_syncs_and_links.py. Its control updates that key instead. It passes on 242eba6c.

@@ -94,7 +94,6 @@ def test_KK04_a_query_soon_leaves_connections_that_a_firewall_has_forgotten(wire
         assert query.seen[-1][0] < 4.5, query.story()
 
 
-@pytest.mark.xfail(reason="KK05: a record that deletes a key is taken for a row that the table has already")
 def test_KK05_a_first_sync_applies_a_feed_that_has_a_deletion(up, tmp_path):
     cluster = up(ONE)
     for table, change, kept in [("control", "1,5,u", [[1, 5]]), ("t", "1,,d", [])]:

@@ -33,6 +33,7 @@ pub use difference::Difference;
 pub use findings::Findings;
 pub use list::{File, Listing, list};
 pub use options::{Format, Options};
+pub use probes::STORING_OPERATIONS;
 pub use read::debezium::{MAY_SHARE_KEY, OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
 pub use reading::Reading;
 pub use store::{Bucket, Found, Listed, Places, canonical, is_remote, upload};

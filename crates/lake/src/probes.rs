@@ -9,7 +9,12 @@ use ballpark_error::Result;
 use ballpark_sql::{column_type_name, quoted};
 use itertools::Itertools;
 
+use crate::reading::find;
 use crate::{File, Reading};
+
+/// The words by which a feed's record stores its row.
+pub const STORING_OPERATIONS: [&str; 10] =
+    ["c", "r", "u", "i", "create", "insert", "update", "upsert", "update_postimage", "false"];
 
 /// A row is known well enough by so many values of up to so many bytes.
 const COMPARED_VALUES: usize = 32;
@@ -37,10 +42,24 @@ impl Reading {
 
     /// Whether any row that the load would take meets this condition too.
     pub fn takes_any_where(&self, files: Vec<File>, condition: &str) -> Result<bool> {
+        Ok(self.narrowed(condition).first_rows(files)?.is_some())
+    }
+
+    /// A feed's other records have only a key, or a row that the table is meant to have.
+    pub fn of_stored_rows(self: &Arc<Self>) -> Arc<Self> {
+        let names = || self.columns.iter().map(|column| &column.name);
+        let Some(at) = self.options.operation_column.as_ref().and_then(|name| find(names(), name)) else {
+            return self.clone();
+        };
+        let (column, words) = (quoted(&self.columns[at].name), STORING_OPERATIONS.join("', '"));
+        self.narrowed(&format!("lower(CAST({column} AS VARCHAR)) IN ('{words}')"))
+    }
+
+    fn narrowed(&self, condition: &str) -> Arc<Self> {
         let mut some = self.clone();
         some.options.filter =
             Some(format!("({}\n) AND {condition}", self.options.filter.as_deref().unwrap_or("TRUE")));
-        Ok(Arc::new(some).first_rows(files)?.is_some())
+        Arc::new(some)
     }
 
     /// Those by which these files' rows can be sought in the table.

@@ -9,7 +9,7 @@ use arrow::compute::{
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema, SchemaRef};
 use ballpark_catalog::{Definition, Privilege, Table};
 use ballpark_error::{Code, Error, Result};
-use ballpark_lake::{MAY_SHARE_KEY, OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX};
+use ballpark_lake::{MAY_SHARE_KEY, OPERATION_COLUMN, PASSES_THROUGH, SOURCE_PREFIX, STORING_OPERATIONS};
 use ballpark_memory::rows_within;
 use ballpark_replication::ingest::digest;
 use ballpark_scheduler::pool::blocking;
@@ -285,8 +285,6 @@ fn with_operations(
 /// The words are those of Debezium, AWS DMS and Delta's feed of changes. Only the row before an update has the key that it may leave.
 fn operations_in(column: &ArrayRef, name: &str, upsert: &Upsert) -> Result<Vec<Operation>> {
     const DELETES: [&str; 4] = ["d", "delete", PREIMAGE, "true"];
-    const STORES: [&str; 10] =
-        ["c", "r", "u", "i", "create", "insert", "update", "upsert", "update_postimage", "false"];
     let words = cast(column, &DataType::Utf8View)?;
     let operations = words.as_string_view().iter().map(|word| {
         let is_among =
@@ -300,11 +298,11 @@ fn operations_in(column: &ArrayRef, name: &str, upsert: &Upsert) -> Result<Vec<O
             Some("c") => return Ok(Operation::Create),
             Some(PASSES_THROUGH) if upsert.compares_deletions => return Ok(Operation::PassThrough),
             Some(MAY_SHARE_KEY) if upsert.compares_deletions => return Ok(Operation::MayShareKey),
-            _ if is_among(&STORES) => return Ok(Operation::Store),
+            _ if is_among(&STORING_OPERATIONS) => return Ok(Operation::Store),
             _ if is_among(&DELETES) => return Ok(Operation::Delete),
             _ => {}
         }
-        let (word, deletes, stores) = (word.unwrap_or("NULL"), DELETES.join(", "), STORES.join(", "));
+        let (word, deletes, stores) = (word.unwrap_or("NULL"), DELETES.join(", "), STORING_OPERATIONS.join(", "));
         Err(Error::user(
             Code::BadValue,
             format!("{word:.40} is no operation; {deletes} delete a row, and {stores} store it"),

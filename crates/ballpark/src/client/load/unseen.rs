@@ -37,6 +37,7 @@ impl Job<'_> {
             return Ok(());
         }
         let Some(columns) = self.client.schema(table).await? else { return Ok(()) };
+        let reading = &reading.of_stored_rows();
         let seeking = async {
             Ok(self.has_early_rows(reading, &columns).await? || self.is_in_files(reading, &columns).await?)
         };
@@ -46,7 +47,10 @@ impl Job<'_> {
         {
             return Ok(());
         }
-        let advice = "first run `ballpark load` on them, with --replace if they are in already";
+        let advice = match self.target.upsert() {
+            Some(_) => "to apply them to its rows, first run `ballpark load` with the same flags",
+            None => "first run `ballpark load` on them, with --replace if they are in already",
+        };
         let message = format!(
             "{table} has rows like those of these files, but no record of any file, so nothing was loaded; {advice}"
         );
