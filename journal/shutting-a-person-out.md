@@ -35,5 +35,5 @@ A view asks whether its author is out each time that it lends. One caller must n
 Otherwise they could widen the view while its author is out, and read the rows once the author is back. An admin's view has no recorded author, and is left alone.
 
 **Tests.** tests/defects/test_shutting_out.py, the `nologin` cases of test_large_answers_and_rights.py and test_shared_revocations.py, and tests/clients/test_strict_provider.py.
-The `view` case of `test_W31_W33` there asked that the view stop within 20 queries of the refusal, and now waits for that as the `session` case does, and then signs in again.
+The `view` case of `test_W31_W33` there asked that the view stop within 20 queries of the refusal, and now asks that it has stopped once the author's session has, and shares again after a sign-in.
 The `nologin` case asked that a view go on lending by a group after a refusal, which is the leak. Its author now has a grant by name.

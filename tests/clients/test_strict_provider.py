@@ -204,9 +204,10 @@ def test_W31_W33_somebody_whom_the_provider_has_disabled_loses_their_groups(
         assert ask(admin, 'ALTER USER "nologin@example.com" NOLOGIN')
         assert not ask(token, f"SELECT x FROM {name}")
     deadline = time.monotonic() + 10
-    while ask(token, f"SELECT x FROM {name}"):
-        assert time.monotonic() < deadline, f"{name} can still be read"
+    while ask(cy, f"SELECT x FROM {table}"):
+        assert time.monotonic() < deadline, f"{table} can still be read"
         time.sleep(0.1)
+    assert not ask(token, f"SELECT x FROM {name}")
     if way == "view":
         sign_in(provider, url, {**ADA, "email": "view@example.com", "groups": ["pricing", "hr"]}, {})
         assert ask(token, f"SELECT x FROM {name}")

@@ -24,6 +24,7 @@ def cluster(module_up):
         "SELECT id FROM trips JOIN lanes USING (lane) JOIN hubs USING (hub) WHERE hub = 1",
         "SELECT id, toll FROM trips LEFT JOIN lanes USING (lane) LEFT JOIN hubs USING (hub) WHERE hub = 0 OR hub IS NULL",
         "SELECT hub, lane, toll FROM lanes FULL JOIN hubs USING (hub) WHERE hub <> 1 ORDER BY hub, lane",
+        "SELECT SUM(hub) FROM lanes FULL JOIN hubs USING (hub)",
         "SELECT hub + 1, COUNT(lane) FROM lanes FULL JOIN hubs USING (hub) GROUP BY hub HAVING hub > 0",
         "SELECT hub, COUNT(lane) FROM lanes RIGHT JOIN hubs USING (hub) GROUP BY hub ORDER BY hub DESC",
         "SELECT DATE '2026-05-31' - INTERVAL '1 quarter', DATE '2026-05-31' + INTERVAL 2 QUARTER",

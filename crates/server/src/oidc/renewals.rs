@@ -168,12 +168,13 @@ impl Gateway {
                     if now < *until { Either::Left(id.clone()) } else { Either::Right(id.clone()) }
                 });
             ended.retain(|id| !self.coordinator.is_revoked(id, &known.people));
+            // This comes first, so that no view outlasts its author's session.
+            if let Err(error) = self.suspend_unvouched(renewals).await {
+                tracing::debug!(%error, "cannot tell the catalog of the views of ended sessions yet");
+            }
             match self.coordinator.record_tokens(&expired, &ended).await {
                 Ok(()) => renewals.refused.lock().retain(|id, _| !expired.contains(id)),
                 Err(error) => tracing::debug!(%error, "cannot tell the catalog of ended sessions yet"),
-            }
-            if let Err(error) = self.suspend_unvouched(renewals).await {
-                tracing::debug!(%error, "cannot tell the catalog of the views of ended sessions yet");
             }
         }
     }
