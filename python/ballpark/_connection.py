@@ -64,9 +64,9 @@ def _open(connection: HTTPConnection) -> None:
             connection.sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), value)
 
 
-def _in_pieces(body: Iterable[bytes]) -> Iterator[memoryview]:
+def _in_pieces(body: Iterable[bytes]) -> Iterator[bytes]:
     """A socket's timeout is for the whole of one sending, however steadily it goes."""
-    for whole in map(memoryview, body):
+    for whole in body:
         yield from (whole[start : start + SENT_AT_ONCE] for start in range(0, len(whole), SENT_AT_ONCE))
 
 

@@ -5,20 +5,26 @@ import json
 from contextlib import suppress
 
 import asyncpg
+import pytest
 from adbc_driver_flightsql import dbapi
 from test_clients_and_rights import ONE, address, attempt, run
 from test_connectors import control
 from test_restores_of_forgotten_tables import cluster, drop_and_forget, is_read_once_restored  # noqa: F401
 from test_taking_back import ROWS, feed
 
+BY_VERSION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N01: a higher version replaces the row")
 
-def test_N01_a_feed_with_no_transaction_ids_loses_no_row(up):
+
+@pytest.mark.parametrize(
+    "more", [(), pytest.param(("--version-column", "serial"), marks=BY_VERSION)], ids=["plain", "versioned"]
+)
+def test_N01_a_feed_with_no_transaction_ids_loses_no_row(up, more):
     def rows_after(source):
         copy = up(ONE)
         newcomer = {"id": 1, "serial": 11}
         for op, before, after in ("c", None, {"id": 1, "serial": 10}), ("c", None, newcomer), ("d", newcomer, None):
             line = json.dumps({"op": op, "before": before, "after": after, "source": source(after or before)})
-            flags = ("--format", "debezium", "--primary-key", "id", "--whole-deletions")
+            flags = ("--format", "debezium", "--primary-key", "id", "--whole-deletions", *more)
             if feed(copy, [line], *flags, suffix="json", check=False).returncode != 0:
                 break
         return copy.sql(ROWS)

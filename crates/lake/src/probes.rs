@@ -86,8 +86,11 @@ impl Reading {
                 .fields()
                 .iter()
                 .zip(rows.columns())
-                .filter(|(field, values)| is_compared(field, values, table) && values.is_valid(row))
+                .filter(|(field, values)| is_compared(field, values, table))
                 .filter_map(|(field, values)| {
+                    if values.is_null(row) {
+                        return Some(format!("{} IS NULL", quoted(field.name())));
+                    }
                     let text =
                         array_value_to_string(values, row).ok().filter(|it| it.len() <= COMPARED_BYTES)?;
                     let has_usual_year =

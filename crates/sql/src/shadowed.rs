@@ -57,9 +57,10 @@ impl Scope {
             }
             if !self.items.contains(&table) {
                 if self.items.iter().any(|it| it.name == table.name && it.schema.is_some()) {
-                    let message =
-                        format!("a column names another schema than that of the table {} here", table.name);
-                    return Err(Error::user(Code::UnknownColumn, message));
+                    let name = &table.name;
+                    let what = format!("a column names another schema than that of the nearest table {name}");
+                    let advice = format!("if two tables here are called {name}, give one an alias");
+                    return Err(Error::user(Code::BadSql, format!("{what}; {advice}")));
                 }
                 self.unfound.push((table, namesakes));
             }

@@ -110,8 +110,9 @@ impl Debezium {
         }
         let is_move = rows.len() > 1;
         let old_row_tells = before.as_ref().map_or(Told::Nothing, |old| self.told(old, is_move, &source));
-        // With no ids, all the records may be of one transaction.
-        let may_defer = field(&source, "connector").is_some_and(|it| DEFERRING.contains(&it.get()));
+        // With no ids, all the records may be of one transaction. A version column says that the later row replaces the other.
+        let may_defer = self.options.version_column.is_none()
+            && field(&source, "connector").is_some_and(|it| DEFERRING.contains(&it.get()));
         self.spare_taken_keys(&mut rows, transaction.or(may_defer.then_some("")), old_row_tells)?;
         let passes = rows.iter().any(|(op, _)| *op == PASSES_THROUGH);
         let is_compared =
