@@ -8,6 +8,6 @@
 
 **Cause.** Since the fix of KB19, `require_unseen_rows` in crates/ballpark/src/client/load/sync.rs refuses on one matching row. It also guards upserts, which cannot double a row.
 
-**Fix.** No search is made for an upsert.
+**Fix.** No search is made for an upsert, unless [another table had the name before](kg05-sync-took-back-the-corrections-of-a-copy.md).
 
 **Test.** `KD05` in tests/defects/test_taken_back_again.py.

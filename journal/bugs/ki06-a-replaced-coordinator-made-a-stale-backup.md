@@ -8,7 +8,7 @@
 
 **Cause.** `Writes::backup` in crates/write/src/backup.rs does not call `require_not_replaced`, as [the listings do](a-replaced-coordinator-woke.md).
 
-**Fix.** A backup needs a worker's word, as a listing does.
+**Fix.** A backup needs a worker's word, as a listing does. Without it the coordinator's list says so, and the command saves nothing.
 
 **Cost.** None is made from an embedded catalog while every worker is down.
 

@@ -49,6 +49,9 @@ pub struct Backup {
     /// The last version that the catalog could not have lost since. Older backups do not say.
     #[serde(default)]
     pub witnessed: Option<u64>,
+    /// Why this may not be the cluster's newest version. No backup is made of such a list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     /// When the folder was made of each node that answered, in nanoseconds after 1970. Older backups do not say.
     #[serde(default)]
     pub folders: BTreeSet<String>,
@@ -351,14 +354,18 @@ impl Writes {
     pub async fn backup(&self, caller: &Caller) -> Result<Backup> {
         let asked = Instant::now();
         self.snapshot_to_read(false).await?;
-        self.require_not_replaced(asked).await?;
+        let doubt = match self.require_not_replaced(asked).await {
+            Ok(()) => None,
+            Err(error) if error.code == Code::CatalogUnavailable => Some(error.to_string()),
+            Err(error) => return Err(error),
+        };
         let folders = self.folders().await;
         let known = self.catalog.known();
         let changed = self.plan_aside(caller, move || Ok(ballpark_sql::changed_views(&known))).await?;
         let backup = self.listed(changed, caller);
         // A version that the catalog loses would make this cluster seem another to the next backup.
         self.offer_to_witnesses(backup.snapshot).await;
-        Ok(Backup { witnessed: Some(self.last_witnessed().min(backup.snapshot)), folders, ..backup })
+        Ok(Backup { witnessed: Some(self.last_witnessed().min(backup.snapshot)), doubt, folders, ..backup })
     }
 
     async fn folders(&self) -> BTreeSet<String> {
@@ -416,6 +423,7 @@ impl Writes {
             pruned: None,
             workers: Some(snapshot.workers.len()),
             witnessed: None,
+            doubt: None,
             folders: BTreeSet::new(),
             starts: history.starts().map(|(version, number)| (version, format!("{number:x}"))).collect(),
             tables,

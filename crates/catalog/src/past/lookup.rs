@@ -150,6 +150,12 @@ impl Snapshot {
             && self.former_bearers(name).next().is_none()
     }
 
+    /// Whether the table of this name has taken it over from another, of which it may be a copy.
+    pub fn is_successor(&self, name: &str) -> bool {
+        let timeline = self.tables.get(name).and_then(|table| self.past.of(table.id));
+        timeline.is_some_and(|it| !self.is_only_bearer(name, it))
+    }
+
     /// The changes that made the versions which this name finds, and any that dropped its table. The newest comes first.
     pub fn history_of(&self, name: &str) -> Result<Vec<&Event>> {
         let mut events = Vec::new();

@@ -55,6 +55,9 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
         let (earlier, earlier_file) = place.newest()?.unzip();
         files.require_still_alone()?;
         let mut backup = list(client).await?;
+        if let Some(doubt) = &backup.doubt {
+            return Err(Error::transient(Code::CatalogUnavailable, doubt));
+        }
         let ageing = Ageing::new(&backup, earlier.as_ref(), keep_days);
         let restores = std::mem::take(&mut backup.unfinished_restores);
         require_own_place(client, &place, (&backup, earlier.as_ref()), moved)?;

@@ -132,7 +132,7 @@ pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say:
         replacing,
         allow_outside_range,
         files_seen: None,
-        is_first_sync: false,
+        may_be_copy: false,
         has_note: AtomicBool::default(),
         has_former_key: false,
         say,
@@ -188,8 +188,8 @@ struct Job<'a> {
     allow_outside_range: bool,
     /// For `sync`: the digest of the table's list of files, by which `files` were chosen.
     files_seen: Option<u64>,
-    /// Whether that list is empty.
-    is_first_sync: bool,
+    /// Whether that list is empty. A feed of upserts may overlap its table's first rows, so there the name must have had another table too.
+    may_be_copy: bool,
     /// Whether there may be a `note` of its id.
     has_note: AtomicBool,
     /// Whether it carries on from a note that an earlier release left, which had the working folder in its name.

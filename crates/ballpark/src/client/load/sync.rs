@@ -212,7 +212,7 @@ async fn catch_up(
         replacing,
         allow_outside_range: false,
         files_seen: Some(had.provenance.digest_of_files()),
-        is_first_sync: loaded.is_empty(),
+        may_be_copy: loaded.is_empty() && (target.upsert().is_none() || had.is_successor),
         has_note: false.into(),
         has_former_key: false,
         say,

@@ -33,7 +33,7 @@ impl Job<'_> {
     /// but would take back every change that has been made since.
     pub(super) async fn require_unseen_rows(&self, reading: &Arc<Reading>) -> Result<()> {
         let table = &self.target.table;
-        if !self.is_first_sync {
+        if !self.may_be_copy {
             return Ok(());
         }
         let Some(columns) = self.client.schema(table).await? else { return Ok(()) };

@@ -265,6 +265,9 @@ pub struct Sources {
     pub snapshot: u64,
     /// What the table has so far. Empty if there is no such table.
     pub provenance: Arc<Provenance>,
+    /// Whether another table had its name before it.
+    #[serde(default)]
+    pub is_successor: bool,
     /// Whether it has had the load with the id that was asked about.
     pub has_load: bool,
     /// That load's rows have been taken out since.
@@ -296,6 +299,7 @@ async fn sources(
         table_id: snapshot.tables.get(&table).map(|table| table.id),
         snapshot: snapshot.version,
         provenance: snapshot.tables.get(&table).map(|table| table.provenance.clone()).unwrap_or_default(),
+        is_successor: snapshot.is_successor(&table),
         has_load: options.get("load_id").is_some_and(|id| coordinator.catalog.receipt(&table, id).is_some()),
         is_taken_out: options
             .get("load_id")
