@@ -16,8 +16,10 @@
 
 **Tried first.** Repair kept the away zone's holders listed. That needs no memory in the leader, and mended KD03, but not KI11. It also changed what `status` says of a worker that is away.
 
+**A fault of the fix (KL01).** A model tester saw that the search forgot the segments which it was to look at again. If another writer changed them just then, what had been built from them was kept, and rows were doubled. They now stay among its findings until the next look.
+
 **Cost.** While all zones but one are down, older files are not merged, split or purged, until the others return or are retired. A new leader counts all files as older. A large correction builds its segments once in vain.
 
 **Left.** A correction lists 8 million rows at most, and builds the segments of any more again.
 
-**Test.** `KC02` in tests/defects/test_upkeep_and_restores.py, `after_a_long_outage` in test_taken_back_again.py, `KI02` and `KI11` in test_operators_again.py, and test_last_copies.py.
+**Test.** `KC02` in tests/defects/test_upkeep_and_restores.py, `after_a_long_outage` in test_taken_back_again.py, `KI02` and `KI11` in test_operators_again.py, test_last_copies.py, and `KL01` in test_outages_and_background_work.py.

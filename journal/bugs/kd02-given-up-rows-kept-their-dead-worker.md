@@ -12,4 +12,6 @@
 
 **Cost.** A dead worker that had such a copy stays listed until the version expires or is given up, and a query of that version waits. A version that was given up is refused when it is planned, with the same code, and not in the query's last line.
 
+**Left (KL04).** `give-up` names a table that exists. For a dropped or replaced table's versions, or those of deleted keys, the worker stays until they expire.
+
 **Test.** tests/defects/test_last_copies.py, and `a_dead_worker_leaves` in test_taken_back_again.py. That test now expects its `not_found` as a refusal.

@@ -191,9 +191,8 @@ impl Query<'_> {
                 turn = None;
             } else if std::mem::take(&mut tactics.cut.stops_the_query) {
                 turn = None;
-                if timeout(TRY_IN_A_CUT_EVERY, until_healed(peers, &holders, looks)).await.is_ok() {
-                    tactics.heal();
-                }
+                _ = timeout(TRY_IN_A_CUT_EVERY, until_healed(peers, &holders, looks)).await;
+                tactics.heal();
                 continue;
             } else if turns.is_some() && turn.is_none() {
                 continue;
@@ -434,9 +433,9 @@ struct Cut {
 }
 
 impl Cut {
-    /// Going back to all the workers throws an attempt away. So links that come and go must stay whole for ever longer.
+    /// Going back to all the workers throws an attempt away. So links that come and go must stay whole for longer.
     fn looks_for_healing(&self) -> u32 {
-        1 << self.healings.min(10)
+        1 << self.healings.min(5)
     }
 }
 
@@ -490,7 +489,7 @@ impl Tactics {
 
     /// Takes back all that it has given up for a cut, or for want of the workers that it left out.
     fn heal(&mut self) {
-        tracing::info!("a cut has healed, so an exact query goes back to all its workers");
+        tracing::info!("an exact query that met a cut goes back to all its workers");
         let (cut, unfit) =
             (Cut { healings: self.cut.healings + 1, ..Cut::default() }, std::mem::take(&mut self.unfit));
         *self = Self { cut, unfit, joins: self.joins, ..Self::new(self.members_at_first) };

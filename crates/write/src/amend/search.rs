@@ -114,8 +114,9 @@ impl Search {
     pub fn list_most(&mut self) -> bool {
         let Some(room) = self.room.as_mut().filter(|room| !room.lists_most) else { return false };
         room.lists_most = true;
-        let counted = self.found.extract_if(.., |_, it| it.detail == Detail::Count && !it.is_all());
-        let counted = counted.map(|(id, _)| id).collect_vec();
+        // They stay among what is found, so that the next look calls them changed whatever has become of them.
+        let counted = self.found.iter().filter(|(_, it)| it.detail == Detail::Count && !it.is_all());
+        let counted = counted.map(|(id, _)| *id).collect_vec();
         self.unexamined.extend(&counted);
         !counted.is_empty()
     }
@@ -218,7 +219,8 @@ impl Search {
         };
         let news = lists.flat_map(|(_, list)| list.segments()).filter(is_news);
         let unexamined = self.unexamined.iter().filter_map(|&id| table.segments.get(id));
-        news.chain(unexamined).filter(|stored| self.may_be_in(&stored.info)).collect()
+        let due = news.chain(unexamined).filter(|stored| self.may_be_in(&stored.info));
+        due.unique_by(|stored| stored.info.id).collect()
     }
 
     fn may_be_in(&self, segment: &SegmentInfo) -> bool {
