@@ -14,4 +14,4 @@
 
 **Left (KL04).** `give-up` names a table that exists. For a dropped or replaced table's versions, or those of deleted keys, the worker stays until they expire.
 
-**Test.** tests/defects/test_last_copies.py, and `a_dead_worker_leaves` in test_taken_back_again.py. That test now expects its `not_found` as a refusal.
+**Test.** tests/defects/test_last_copies.py, and `a_dead_worker_leaves` in test_taken_back_again.py. That test now expects its `not_found` as a refusal. `leaves_in_the_end` in test_versions_in_doubt.py required the loss itself, with an hour of the version left. It now requires that the worker leaves when the table expires, and its check of an `UNDROP` of lost files has moved to the next test.

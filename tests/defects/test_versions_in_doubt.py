@@ -136,7 +136,8 @@ def test_a_backup_knows_which_loads_were_taken_out(cluster, tmp_path):
 
 
 def test_a_dead_worker_with_the_only_copy_of_a_dropped_table_leaves_in_the_end(up):
-    flags = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--versions-seconds=3600"
+    """That is once the table has expired, since the worker may be only paused."""
+    flags = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--versions-seconds=25"
     cluster = up(f"--workers 3 --copies 1 --partitions 1 {flags} --coordinator-flag=--away-seconds=1")
     cluster.load("t", "SELECT 1 AS id")
     [holder] = [name for name in cluster.nodes if name.startswith("worker") and files_of(cluster, name)]
@@ -144,7 +145,7 @@ def test_a_dead_worker_with_the_only_copy_of_a_dropped_table_leaves_in_the_end(u
     cluster.kill(holder)
     cluster.run("retire", holder)
     eventually(lambda: len(status(cluster)["workers"]) == 2)
-    assert "nothing was restored" in refusal(cluster, "UNDROP TABLE t")
+    assert "no dropped table" in refusal(cluster, "UNDROP TABLE t")
 
 
 def test_the_status_tells_of_a_dropped_table_whose_files_are_lost(up):
@@ -159,3 +160,4 @@ def test_the_status_tells_of_a_dropped_table_whose_files_are_lost(up):
     cluster.manage("up")
     assert "Every segment has all its copies" not in cluster.run("status").stdout
     eventually(lambda: "no worker has 1 files of earlier versions" in cluster.run("status").stdout)
+    assert "nothing was restored" in refusal(cluster, "UNDROP TABLE t")
