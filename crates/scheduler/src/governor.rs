@@ -26,6 +26,8 @@ use crate::pool::{Pool, Priority};
 const LEAST_THREADS: usize = 3;
 /// A task that takes longer may be one that only the background work can cure.
 const LONGEST_YIELD: Duration = Duration::from_secs(10);
+/// A kind that must rest for so long, as for want of room, has nothing that it could do.
+const LONG_REST: Duration = Duration::from_secs(10);
 
 /// The order in which jobs get the governor's threads.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,10 +54,18 @@ pub enum When {
 pub struct Governor {
     pub lease: Interest,
     pool: Pool,
-    /// For each kind of work, whether it has found nothing to do since the last wish.
-    idle: Mutex<Vec<bool>>,
+    kinds: Mutex<Vec<State>>,
     wished: watch::Sender<()>,
     urgent: watch::Sender<UrgentTasks>,
+}
+
+/// Of one kind of work.
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// It has found nothing to do since the last wish.
+    Idle,
+    Busy,
+    Resting,
 }
 
 /// They are numbered as they come.
@@ -80,8 +90,8 @@ impl Drop for Wisher<'_> {
 impl Governor {
     /// For a worker whose tasks have this pool.
     pub fn beside(tasks: &Pool) -> Self {
-        let (lease, idle, wished, urgent) = Default::default();
-        Self { lease, pool: tasks.twin_of((tasks.threads() / 2).max(LEAST_THREADS)), idle, wished, urgent }
+        let (lease, kinds, wished, urgent) = Default::default();
+        Self { lease, pool: tasks.twin_of((tasks.threads() / 2).max(LEAST_THREADS)), kinds, wished, urgent }
     }
 
     /// It renews the lease.
@@ -100,14 +110,14 @@ impl Governor {
 
     /// To be called when some kind of work has become due.
     pub fn note_wish(&self) {
-        let mut idle = self.idle.lock();
-        idle.fill(false);
+        let mut kinds = self.kinds.lock();
+        kinds.iter_mut().filter(|it| **it == State::Idle).for_each(|it| *it = State::Busy);
         self.wished.send_replace(());
     }
 
     /// Whether no job is due or under way, be the lease running or not.
     pub fn is_idle(&self) -> bool {
-        self.idle.lock().iter().all(|&is_idle| is_idle)
+        !self.kinds.lock().contains(&State::Busy)
     }
 
     /// Runs one `job` after another while any `is_due`, for as long as the worker runs. A job returns for how long its kind
@@ -138,7 +148,15 @@ impl Governor {
                         self.lease.unless_lapsed(job()).await.unwrap_or_default()
                     }
                 };
-                if rest.is_zero() { yield_now().await } else { sleep(rest).await }
+                if rest >= LONG_REST {
+                    self.kinds.lock()[kind] = State::Resting;
+                }
+                if rest.is_zero() {
+                    yield_now().await
+                } else {
+                    sleep(rest).await
+                }
+                self.kinds.lock()[kind] = State::Busy;
             }
         }
     }
@@ -164,14 +182,16 @@ impl Governor {
     }
 
     fn add_kind(&self) -> usize {
-        let mut idle = self.idle.lock();
-        idle.push(false);
-        idle.len() - 1
+        let mut kinds = self.kinds.lock();
+        kinds.push(State::Busy);
+        kinds.len() - 1
     }
 
     fn note_idle(&self, kind: usize, wishes: &watch::Receiver<()>) {
-        let mut idle = self.idle.lock();
-        idle[kind] = wishes.has_changed().is_ok_and(|has_changed| !has_changed);
+        let mut kinds = self.kinds.lock();
+        if wishes.has_changed().is_ok_and(|has_changed| !has_changed) {
+            kinds[kind] = State::Idle;
+        }
     }
 }
 
@@ -218,6 +238,15 @@ mod tests {
             () = governor.attend(When::Leased, || is_due.get(), job) => {}
             () = script => {}
         }
+    }
+
+    #[tokio::test]
+    async fn work_that_lacks_room_is_no_backlog_however_often_it_is_wished_for() {
+        let governor = Governor::beside(&Pool::new(1));
+        let mut attending = pin!(governor.attend(When::Always, || true, async || 100 * LONG_REST));
+        (&mut attending).now_or_never();
+        governor.note_wish();
+        assert!(governor.is_idle());
     }
 
     #[tokio::test]

@@ -41,8 +41,8 @@ pub struct Reader<'a> {
     pub priority: Priority,
     pub lease: Lease,
     pub spent: Arc<Mutex<Spent>>,
-    /// All its edges share it.
-    pub room: Arc<Reservation>,
+    /// All its edges share it. It is not theirs, since a wish for codes may keep an edge long after its task.
+    pub room: &'a Reservation,
 }
 
 /// For each taken column, something for each segment.
@@ -83,17 +83,13 @@ impl Reader<'_> {
             self.open((&join, &taken), segments, &listed),
             self.require_distinct(&join, &partner),
         )?;
-        let (log, lease, room) = (follower.log(), self.lease.clone(), self.room.clone());
+        let (log, lease) = (follower.log(), self.lease.clone());
         let seeker = Seeker {
             node: self.node.clone(),
             runtime: Handle::current(),
             partner: partner.clone(),
             lane: self.priority.into(),
-            stop: Arc::new(move || {
-                // The room is given back only once the task's thread is done with the edge.
-                let _ = &room;
-                lease.check()
-            }),
+            stop: Arc::new(move || lease.check()),
             spent: self.spent.clone(),
         };
         let edge = StoredEdge::new(join.keys.clone(), taken.clone(), (mark, log.clone()), Box::new(seeker));

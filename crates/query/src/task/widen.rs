@@ -30,7 +30,8 @@ pub(super) struct Widener<'a> {
     pub lease: &'a Lease,
     /// By the holders of partners, for as long as the task reads.
     pub spent: &'a Arc<Mutex<Spent>>,
-    pub room: Arc<Reservation>,
+    /// It is given back when this is dropped, so this must last as long as the task.
+    pub room: Reservation,
 }
 
 impl Widener<'_> {
@@ -176,7 +177,7 @@ impl Widener<'_> {
             priority: stage.priority,
             lease: self.lease.clone(),
             spent: self.spent.clone(),
-            room: self.room.clone(),
+            room: &self.room,
         }
     }
 }

@@ -262,7 +262,7 @@ async fn compute(
 ) -> Result<Done> {
     let Task { stage, layout, .. } = task;
     let program = Arc::new(run.program(stage, &node.tasks).asking(client.clone()));
-    let widener = Widener { node, task, pinned: &run.joined, lease: &lease, spent, room: Arc::default() };
+    let widener = Widener { node, task, pinned: &run.joined, lease: &lease, spent, room: OnceLock::new() };
     let course = Arc::new(Course::new(stage.priority != Priority::Background));
     course.begin("opening");
     let segments = open(node, task).await?;
