@@ -88,23 +88,26 @@ class Market:
         self._record("fed", seconds=round(time.monotonic() - began, 2))
         over.wait(max(0, began + FEED_SECONDS - time.monotonic()))
 
-    def is_laid_out(self, dice: random.Random, **options: object) -> bool:
+    def is_laid_out(self, dice: random.Random) -> bool:
         """Workers lay out only what queries read."""
         for question in QUESTIONS.values():
-            self._ask(dice, question.sql(), until=0.01, **options)
+            self._ask(dice, question.sql(), until=0.01)
         states = {name: state for name, state, *_ in self._ask(dice, "SHOW PROJECTIONS")["rows"]}
         self._record("side_files_seen", state=(state := states.get("orders with offers", "none")))
         return state == "laid out: 100%"
 
-    def deal(self, dice: random.Random) -> None:
+    def lay_out_and_then_deal(self, dice: random.Random) -> None:
+        """Two queries read all the joined columns, and are too few for the cluster to deal the table by itself."""
+        for shape in ("margin/0", "sellers"):
+            self._ask(dice, QUESTIONS[shape].sql(), until=0.01)
+        if not wait_for(partial(self._are_workers_idle, dice), LAY_OUT_SECONDS, every=1):
+            raise TimeoutError("the workers never ended their background work")
         self._ask(dice, "CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM orders")
 
-    def busy_workers(self, dice: random.Random) -> float:
-        """How many say that they have background work left. One that does not say counts as busy."""
+    def _are_workers_idle(self, dice: random.Random) -> bool:
         status, reply = self._client.call(self._client.shuffled(dice)[0], "GET", "/v1/status", None, PATIENCE)
-        if status != 200:
-            return math.inf
-        return sum(not it["usage"] or it["usage"]["has_background_work"] for it in json.loads(reply)["workers"])
+        usages = [worker["usage"] for worker in json.loads(reply)["workers"]] if status == 200 else [None]
+        return all(usage and not usage["has_background_work"] for usage in usages)
 
     def write_references(self) -> None:
         """A snapshot has none if compaction came so close to a correction that their order is not known."""
@@ -146,13 +149,10 @@ def run(scene: Scene, restarts: bool = False, starves: bool = False) -> None:
     market.load("orders", ORDER, ORDERS, client.coordinators)
     for shape, question in QUESTIONS.items():
         client.explain(shape, question.sql(), question.plan)
-    undealt = {"without": ["projections"]} if starves else {}
-    if not wait_for(partial(market.is_laid_out, scene.dice, **undealt), LAY_OUT_SECONDS, every=2):
-        raise TimeoutError("the join was never laid out")
     if starves:
-        if not wait_for(lambda: market.busy_workers(scene.dice) == 0, LAY_OUT_SECONDS, every=1):
-            raise TimeoutError("the workers never ended their background work")
-        market.deal(scene.dice)
+        market.lay_out_and_then_deal(scene.dice)
+    elif not wait_for(partial(market.is_laid_out, scene.dice), LAY_OUT_SECONDS, every=2):
+        raise TimeoutError("the join was never laid out")
 
     with ThreadPoolExecutor(5000) as pool:
         flood = Flood(scene, client, pool, lambda dice: dice.choice(list(QUESTIONS)))
