@@ -105,9 +105,8 @@ class Market:
         self._ask(dice, "CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM orders")
 
     def _are_workers_idle(self, dice: random.Random) -> bool:
-        status, reply = self._client.call(self._client.shuffled(dice)[0], "GET", "/v1/status", None, PATIENCE)
-        usages = [worker["usage"] for worker in json.loads(reply)["workers"]] if status == 200 else [None]
-        return all(usage and not usage["has_background_work"] for usage in usages)
+        workers = self._client.status(self._client.shuffled(dice)[0]).get("workers", [])
+        return bool(workers) and all(it["usage"] and not it["usage"]["has_background_work"] for it in workers)
 
     def write_references(self) -> None:
         """A snapshot has none if compaction came so close to a correction that their order is not known."""
