@@ -13,11 +13,10 @@ def have_no_background_work(cluster):
         return all(it["usage"] and not it["usage"]["has_background_work"] for it in json.load(reply)["workers"])
 
 
-def test_a_join_is_laid_out_at_every_holder_once_the_workers_have_no_background_work(up):
+def test_one_query_has_every_holder_lay_a_join_out_and_then_say_that_it_is_done(up):
     cluster = filled(up, "--workers 2 --partitions 2", quotes=MANY_QUOTES)
     cluster.check(LEFT_JOIN)
-    eventually(lambda: have_no_background_work(cluster), 180)
-    assert is_laid_out(cluster)
+    eventually(lambda: have_no_background_work(cluster) and is_laid_out(cluster), 180)
 
 
 @pytest.mark.slow

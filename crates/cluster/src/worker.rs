@@ -92,7 +92,7 @@ impl WorkerNode {
         shutdown: CancellationToken,
     ) -> Result<()> {
         let layouts = self.layout_store.clone();
-        let meter = Meter::of_worker(&self.dir, move || !layouts.governor.is_idle());
+        let meter = Meter::of_worker(&self.dir, move || layouts.governor.is_at_work());
         let mut router = meter.routes(Router::new());
         router = health::routes(router, &self.disk);
         router = self.member.routes(router);

@@ -30,7 +30,7 @@ pub struct Usage {
     pub memory_capacity_bytes: u64,
     /// The one that its folder is on. Absent if that does not answer.
     pub disk: Option<DiskSpace>,
-    /// A worker has layouts to make that queries have wished for, now or once the next of them comes.
+    /// A worker is making layouts that queries have wished for. Those that wait for room, or for the next query, do not count.
     #[serde(default)]
     pub has_background_work: bool,
 }

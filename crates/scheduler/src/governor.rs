@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ballpark_error::Result;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::yield_now;
@@ -65,6 +66,8 @@ enum State {
     /// It has found nothing to do since the last wish.
     Idle,
     Busy,
+    /// Its wishes wait for the lease.
+    Paused,
     Resting,
 }
 
@@ -117,7 +120,12 @@ impl Governor {
 
     /// Whether no job is due or under way, be the lease running or not.
     pub fn is_idle(&self) -> bool {
-        !self.kinds.lock().contains(&State::Busy)
+        self.kinds.lock().iter().all(|it| matches!(it, State::Idle | State::Resting))
+    }
+
+    /// Whether any job runs, or will without a further query.
+    pub fn is_at_work(&self) -> bool {
+        self.kinds.lock().contains(&State::Busy)
     }
 
     /// Runs one `job` after another while any `is_due`, for as long as the worker runs. A job returns for how long its kind
@@ -144,7 +152,7 @@ impl Governor {
                 let rest = match when {
                     When::Always => job().await,
                     When::Behind | When::Leased => {
-                        self.lease.until_wanted().await;
+                        self.until_leased(kind).await;
                         self.lease.unless_lapsed(job()).await.unwrap_or_default()
                     }
                 };
@@ -158,6 +166,14 @@ impl Governor {
                 }
                 self.kinds.lock()[kind] = State::Busy;
             }
+        }
+    }
+
+    async fn until_leased(&self, kind: usize) {
+        if self.lease.until_wanted().now_or_never().is_none() {
+            self.kinds.lock()[kind] = State::Paused;
+            self.lease.until_wanted().await;
+            self.kinds.lock()[kind] = State::Busy;
         }
     }
 
@@ -200,7 +216,6 @@ mod tests {
     use std::cell::Cell;
     use std::pin::pin;
 
-    use futures::FutureExt;
     use futures::future::pending;
     use tokio::sync::{mpsc, oneshot};
 
@@ -218,9 +233,10 @@ mod tests {
         };
         let script = async {
             yield_now().await;
-            assert!(begun.is_empty() && !governor.is_idle());
+            assert!(begun.is_empty() && !governor.is_idle() && !governor.is_at_work());
             let task = governor.admit("cancelled", Priority::FIRST);
             let mut first: oneshot::Sender<()> = begun.recv().await.unwrap();
+            assert!(governor.is_at_work());
             drop(task);
             first.closed().await;
             assert!(begun.is_empty() && !governor.is_idle());
