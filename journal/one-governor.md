@@ -59,7 +59,7 @@ So work that always yields is best for a burst, and never ends under a lasting l
 - A worker that is both paused and cut off may work for up to 1.2 s after it resumes. One that is starved keeps its tasks for longer than 2 s, while it gets next to none of the processor.
 - A cancel leaves new side files unsent and codes unmade until the next query. Orders by value go on after an uncancelled query, where they stopped after a second.
 - Each ended join calls the workers that have codes left to make.
-- With [the seeks' memory](bugs/js10-seeks-asked-for-no-memory.md) and [the budget](bugs/side-files-pass-their-budget.md), 671 lines went and 1,357 came, of which some 230 are tests. It did not make the code shorter.
+- With [the seeks' memory](bugs/memory-that-nothing-counts.md) and [the budget](bugs/side-files-pass-their-budget.md), 671 lines went and 1,357 came, of which some 230 are tests. It did not make the code shorter.
 
 ## What is left
 

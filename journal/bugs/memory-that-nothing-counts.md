@@ -1,11 +1,17 @@
-# JS02, JS03, JS10: nodes are killed for memory that nothing counts
+# JS10, N17: seeks asked for no memory
 
-**Found by.** A model tester of the limits, on one host.
+**Found by.** A model tester of the limits (JS10). N17 was inferred from the code.
 
-**How it showed.** A `DELETE .. IN` of 27 million rows took a coordinator of 600 MiB to 1,335 (JS02). Each small load into a table of 1,000 columns left 1.3 MiB in a worker (JS03). Sixty first askings of a join took workers of 400 MiB to 640 (JS10).
+**How it showed.** Sixty first askings of a join took workers of 400 MiB to 640, and a control group killed one. A partner's long texts could do the same in one query.
 
-**Cause.** `keys/merge` lists 32 bytes for each row and reserves none. Open segments are bounded by their number, and not by their footers. Seeks and laying out ask for no memory.
+**Cause.** A task that waits for holders lends its core, so ten sought at once on two threads. No asker, relay or holder asked whether the node had room.
 
-**Test.** tests/defects/test_limits.py, by those ids.
+**Fix.** A task that lacks side files waits for room before it computes: a twelfth of the memory for urgent tasks, and as much for the rest (`layout/seek/room`). Holders and relays never wait, or workers
+could wait for each other. They and the askers go through the node's check of its memory, for keys, values and replies. A refused window of keys is sought a frame at a time, and a refused pass is halved.
 
-**Open.**
+The layouts' caches were bounded by a count or only by time. Dealt views, orders' indexes, proofs of unique keys, lists of changes and relayed synopses are weighed in bytes. Three keep a count, since each entry is a few dozen
+bytes: partitions known to be distinct, columns searched, and kinds warmed.
+
+**Tests.** tests/defects/test_limits.py, `JS10`, and the unit test of `layout/seek/room`.
+
+**Cost.** On a worker of 400 MiB, large cold tasks run one at a time. Side files' readers wait for nothing.

@@ -113,12 +113,20 @@ mod tests {
     use futures::FutureExt;
     use futures::future::pending;
     use tokio::sync::oneshot;
-    use tokio::time::timeout;
 
     use super::*;
 
-    async fn lapses_within(time: Duration, interest: &Interest) -> bool {
-        timeout(time, interest.unless_lapsed(pending::<()>())).await.is_ok()
+    /// It is timed by the lease's own clock, so a crowded machine stretches both alike.
+    async fn ends_soon(work: impl Future) -> bool {
+        tokio::select! {
+            biased;
+            _ = work => true,
+            () = awake_for(2 * GRACE) => false,
+        }
+    }
+
+    async fn lapses(interest: &Interest) -> bool {
+        ends_soon(interest.unless_lapsed(pending::<()>())).await
     }
 
     #[tokio::test]
@@ -126,9 +134,9 @@ mod tests {
         let interest = Interest::default();
         let (first, second) = (interest.ask(), interest.ask());
         drop(first);
-        assert!(!lapses_within(2 * GRACE, &interest).await);
+        assert!(!lapses(&interest).await);
         drop(second);
-        assert!(lapses_within(100 * GRACE, &interest).await);
+        assert!(lapses(&interest).await);
     }
 
     #[tokio::test]
@@ -136,9 +144,9 @@ mod tests {
         let interest = Interest::default();
         interest.let_finish("ended".into());
         drop(interest.ask_as("ended"));
-        assert!(!lapses_within(2 * GRACE, &interest).await);
+        assert!(!lapses(&interest).await);
         drop(interest.ask_as("cancelled"));
-        assert!(lapses_within(100 * GRACE, &interest).await);
+        assert!(lapses(&interest).await);
     }
 
     #[tokio::test]
@@ -147,8 +155,8 @@ mod tests {
         assert!(interest.adopt(work.map(Ok)).now_or_never().is_none());
         tokio::task::yield_now().await;
         let next = interest.ask();
-        assert!(timeout(2 * GRACE, alive.closed()).await.is_err());
+        assert!(!ends_soon(alive.closed()).await);
         drop(next);
-        timeout(100 * GRACE, alive.closed()).await.expect("nobody has asked for a while");
+        assert!(ends_soon(alive.closed()).await);
     }
 }
