@@ -14,7 +14,7 @@ The last two stretches that were replayed are remembered, since an undo or a fol
 | Make `Table` cheaper to copy | The paths of the persistent maps are most of the 16 KB. |
 | Refuse writes while the history is too large | A fast feed would stop for minutes. |
 
-So a history that passes a quarter of the coordinator's memory loses its oldest third, however young, and an undo or a resumed query then reaches less far back. That takes about 5,000 loads of a thousand columns on a coordinator of 1,000 MiB.
+So a history that passes a quarter of the coordinator's memory loses its oldest third, however young, and an undo or a resumed query then reaches less far back. On a coordinator of 400 MiB that took about 950 loads of a thousand columns.
 Tables' earlier versions may take an eighth. A checkpoint is compressed as it is encoded, and shares the receipts that it keeps.
 
 ## What no longer grows

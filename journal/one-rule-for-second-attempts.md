@@ -38,4 +38,4 @@ None of these was built or timed.
 ## What it measured
 
 A `MERGE` of 400,000 rows beside two clients that load or update without pause, through another coordinator, runs its query at most twice (`test_JS04_a_merge_that_was_overtaken_runs_only_once_more`).
-The replacement of JW20 took under 2.5 s with its setup, where it had not ended in four minutes. `replication/claims` went from 336 lines to about 620, a quarter of them tests.
+The replacement of JW20 took under 2.5 s with its setup, where it had not ended in four minutes. `replication/claims` went from 336 lines to 615, about 110 of them tests.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A long load that itself adds columns still fails if somebody adds another meanwhile. Its new columns have no ids until it ends, so it is matched to its table by their places. It changes nothing.
+**Left.** A long load that itself adds columns [still fails](kj04-a-widening-load-failed-beside-a-new-column.md) if somebody adds another meanwhile. Its new columns have no ids until it ends, so it is matched to its table by their places. It changes nothing.

@@ -10,4 +10,6 @@
 
 **Test.** `KJ05` in tests/defects/test_capitals_and_totals.py.
 
-**Open.**
+**Fix.** The trials quote every bare name, so none can be found by other capitals. Such names are also refused again.
+
+**Cost.** None.
