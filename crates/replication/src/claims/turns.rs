@@ -223,9 +223,13 @@ mod tests {
     #[tokio::test]
     async fn a_claim_holds_back_no_older_writer_nor_any_while_it_waits_itself() {
         let stake = Stake { minds: Minds::Everything, ..Stake::default() };
-        let (turns, ticket) = claimed(stake.clone());
+        let (turns, older) = claimed(Stake::default());
+        let ticket = turns.next_ticket();
+        turns.note(announcement(ticket, Some(stake.clone())));
+        turns.note(announcement(older, None));
         let passes =
             |table_id, ticket| turns.pass(&Contender { table_id, ticket, ..newcomer(&stake) }).is_some();
+        assert!(passes(1, Some(older)));
         assert!(passes(1, Some(ticket)) && passes(2, None) && !passes(1, Some(turns.next_ticket())));
         let claim = Some(Claim { stake: stake.clone().into(), is_waiting: true });
         turns.note(Announce { claim, ..announcement(ticket, None) });
