@@ -22,7 +22,7 @@ fetched up to 3 GB. So a coordinator gives stand-ins to one partition in 64 at m
 
 ## The rules in force
 
-These details were taken over from the manual, and are later than the text above.
+These details were taken over from the manual, and are later than the text above. [One judge of peers](one-judge-of-peers.md) has since decided who is slow.
 
 ### Slow workers
 
