@@ -273,6 +273,18 @@ mod tests {
     }
 
     #[test]
+    fn hearsay_that_keeps_coming_is_worth_a_copy_only_if_the_processor_is_wanting() {
+        for finding in [Finding::Sound, Finding::Crowded] {
+            let mut script = Script::new();
+            for _ in 0..10 {
+                script.judge.hear_ill_of(PEER, script.now);
+                assert_eq!(script.play(10, Showing::Prompt, finding), 0);
+            }
+            assert_eq!(script.is_worth_a_copy(), finding == Finding::Crowded);
+        }
+    }
+
+    #[test]
     fn hearsay_lapses_unless_an_examination_bears_it_out() {
         for (finding, tasks) in [(Finding::Sound, 81), (Finding::Crowded, 81), (Finding::Stalling, 0)] {
             let mut script = Script::new();
