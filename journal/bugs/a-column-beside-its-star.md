@@ -9,5 +9,5 @@ stands for is known only as DataFusion plans the `FROM`. So it is now renamed on
 answer as it fetches it, so nothing is rounded on the way. Ibis's own backend for PostgreSQL still fails so. The test is `test_CH07_*` in tests/defects/test_result_types.py.
 
 **A column beside its namesake.** The first form of that fix showed that `SELECT -t.n AS n FROM t ORDER BY t.n` was "ambiguous". DataFusion adds `t.n` to the select list for the sort, beside the alias `n`.
-Once the planner has failed so, the key is selected under a name of its own, which a query around it leaves out (`sql/sort_keys.rs`). That plans it twice. It is still refused under `DISTINCT`, or if one key has both `t.n` and an alias.
+Once the planner has failed so, the key is selected under a name of its own, which a query around it leaves out (`sql/sort_keys.rs`). That plans it twice. It is still refused under `DISTINCT` or `GROUP BY ALL`, or if one key has both `t.n` and an alias.
 The tests are in tests/defects/test_sound_requests.py.

@@ -32,9 +32,16 @@ def test_an_order_by_a_tables_column_beside_an_alias_of_its_name_is_duckdbs(clus
     assert cluster.sql(sql) == [list(row) for row in cluster.duckdb.execute(sql).fetchall()]
 
 
-def test_such_an_order_adds_no_column_to_distinct_rows(cluster):
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT t.n % 2 AS n FROM t ORDER BY t.n",
+        "SELECT upper(t.k) AS k, t.k AS j, SUM(t.n) AS n FROM t GROUP BY ALL ORDER BY t.k, t.n",
+    ],
+)
+def test_such_an_order_adds_no_key_to_distinct_or_grouped_rows(cluster, sql):
     with pytest.raises(Refused):
-        cluster.sql("SELECT DISTINCT t.n % 2 AS n FROM t ORDER BY t.n")
+        cluster.sql(sql)
 
 
 def test_KG06_an_upsert_may_end_its_select_with_any_value(cluster):

@@ -6,7 +6,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, VisitMut, VisitorMut,
+    Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, VisitMut,
+    VisitorMut,
 };
 use itertools::Itertools;
 
@@ -39,8 +40,11 @@ pub fn select_apart(statement: &mut Statement, name: &str) -> bool {
 
 fn with_keys_apart(query: &Query, name: &str) -> Option<Box<Query>> {
     let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by) else { return None };
-    // One more column would change which rows are distinct.
-    if select.distinct.is_some() || !may_clash(select, order) {
+    // One more column would change which rows are distinct, or how they are grouped.
+    if select.distinct.is_some()
+        || matches!(select.group_by, GroupByExpr::All(_))
+        || !may_clash(select, order)
+    {
         return None;
     }
     let (aliases, mut select, mut order) = (aliases_of(select), select.clone(), order.clone());
