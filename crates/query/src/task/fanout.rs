@@ -63,6 +63,16 @@ impl Dispatcher {
     pub fn is_ailing(&self, worker: &Address) -> bool {
         self.scheduler.is_shunned(worker) || self.peers.is_silent(worker)
     }
+
+    /// The workers of a branch to tell its parent of. Of the holders that are not its readers a merging node has seen only
+    /// hedges, which find cold caches, so it names one only if that is silent.
+    pub(super) fn unfit_in(&self, branch: &Layout) -> Vec<Address> {
+        let reader = |partition| branch.holders(partition, |_| true).into_iter().next();
+        let readers = branch.partitions().into_iter().filter_map(reader).unique().collect_vec();
+        let is_unfit =
+            |it: &&Address| self.peers.is_silent(it) || readers.contains(it) && self.peers.is_slow(it);
+        branch.workers().filter(is_unfit).cloned().collect()
+    }
 }
 
 /// The rows of one query's gathered lookups, and who has been sent them.

@@ -392,7 +392,7 @@ async fn delegate(node: &Arc<TaskRunner>, run: &Run, task: Task, lease: Lease) -
         }
     }
     drop(fanout);
-    let ailing = layout.workers().filter(|it| node.peers.is_unfit(it)).cloned().collect();
+    let ailing = dispatcher.unfit_in(&layout);
     let (mut effort, costs) = (accumulator.effort(), accumulator.take_costs().with_only_the_slowest());
     let wishing = accumulator.take_wishing();
     let mut output = accumulator.into_output(&stage).await?;
