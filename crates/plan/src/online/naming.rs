@@ -26,6 +26,8 @@ const FEW_VALUES: f64 = 3.0;
 const FEW_PICKS: f64 = 8.0;
 /// A table that has rows for less than this share of a column's values is a list of some, and no dimension.
 const NEARLY_ALL: f64 = 0.9;
+/// A sketch of distinct values is right within this factor, which is three of its standard errors.
+const SKETCH_ERROR: f64 = 1.4;
 /// A pattern, or any other text that is searched, may list a value for so many of its bytes.
 const BYTES_OF_A_VALUE: f64 = 8.0;
 
@@ -53,12 +55,21 @@ pub fn picked(query: &Query, keys: &[Expr], scope: &Scope) -> Inputs {
     for columns in joining(exprs, scope).map(Expr::column_refs).filter(|it| !it.iter().any(|it| is_key(it))) {
         let columns = columns.into_iter().filter_map(stored).collect_vec();
         picked.extend(columns.iter().filter(|&&(input, at)| {
-            let of_a_list = FEW_PICKS + 1.0..NEARLY_ALL * scope.facts(input).distinct(at);
+            let of_a_list = FEW_PICKS + 1.0..NEARLY_ALL * values_of(input, at, scope);
             columns.iter().any(|&(other, _)| of_a_list.contains(&scope.facts(other).table_rows()))
         }));
     }
     let hidden = picked.into_iter().filter(|&(input, _)| scope.facts(input).is_order_hidden);
     hidden.fold(0, |inputs, (input, _)| inputs | 1 << input)
+}
+
+/// The planner's guess counts a foreign key once for each segment that has it, if it seldom repeats within one. That would make a
+/// list of every dimension. The table's sketch is rough, but shows when that has happened.
+fn values_of(input: usize, column: usize, scope: &Scope) -> f64 {
+    let facts = scope.facts(input);
+    let (guessed, (table, stored)) = (facts.distinct(column), facts.origin(column));
+    let sketched = table.distinct[stored].count();
+    if guessed > SKETCH_ERROR * sketched { sketched / SKETCH_ERROR } else { guessed }
 }
 
 fn all_expressions(query: &Query) -> Vec<&Expr> {
