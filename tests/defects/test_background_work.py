@@ -23,7 +23,9 @@ def test_one_query_has_every_holder_lay_a_join_out_and_then_say_that_it_is_done(
 def test_N17_long_texts_that_are_sought_keep_workers_within_their_memory(start):  # noqa: F811
     small = "--worker-flag=--threads=2 --worker-flag=--memory=500 --coordinator-flag=--replicated-rows=1000"
     cluster = start(2, f"--workers 2 --partitions 4 {small}")
-    fill(cluster, "quotes", "SELECT i AS k, repeat(md5(i::TEXT), 100) AS terms FROM range(300000) r(i)", "--shard-key k")
+    fill(
+        cluster, "quotes", "SELECT i AS k, repeat(md5(i::TEXT), 100) AS terms FROM range(300000) r(i)", "--shard-key k"
+    )
     fill(cluster, "events", "SELECT i AS id, i % 300000 AS k FROM range(1200000) r(i)", "--shard-key id")
     cluster.peak.clear()
     last = cluster.last("SELECT SUM(length(terms) + id % 2) FROM events JOIN quotes USING (k)", seconds=300)
