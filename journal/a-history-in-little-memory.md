@@ -27,4 +27,6 @@ Tables' earlier versions may take an eighth. A checkpoint is compressed as it is
 | An `UPDATE` or an upsert | A list of all its table's revisions | Those since its basis, or up to the newest that took rows |
 | Upkeep | A pass over every earlier file each second | One pass for each 0.2 ms a file, while all are in order and no worker's state changes |
 
+A coordinator started on 4,000 tables in 0.23 s, where it had taken 1.64 s, in one run of each. [A small one still grows at the checkpoints of a wide feed](bugs/a-large-delete-and-a-wide-feed-killed-nodes.md).
+
 A compaction and a change of holders still find their table by a look at each. The receipts of loads are kept for as long as their table, at about 100 bytes each, and nothing bounds those.

@@ -25,6 +25,9 @@ The other caches that are bounded by a count, outside the layouts, hold entries 
 | `DELETE .. IN` of 135 million rows of 150 | 600 MiB | 52 s. The coordinator took 134 MiB, and the workers 504 and 544. |
 | Loads of 1,000 columns, with an `UPDATE` for every ten | 400 MiB | The workers levelled off at 235 and 251 MiB. The coordinator went from 139 to 394 at its first checkpoint, and was killed at the second, after about 1,300 loads. |
 
-That led to the bound on a page: 33 MB of entries had gone with the checkpoint to each mirror.
+That led to the bound on a page, since 33 MB of entries go with a checkpoint to each mirror.
+
+**Left: the coordinator of a wide feed.** With that bound, fully optimised, it held 150 MiB before its first checkpoint, 245 after it, and 329 and 358 after the next two. It was killed after about 2,100 loads. The workers stayed at 237 and 252.
+The cause of those steps is not known. They may be memory that the allocator keeps, which nothing gives back during a checkpoint. `test_JS03_a_wide_feed_keeps_a_small_coordinator_*` in test_long_writers.py shows it.
 
 **Cost.** A small worker with thousands of segments opens some of them again for each query. A coordinator with under 3 GiB keeps fewer earlier versions of tables. Deleted rows travel in another form, in protocol 19.

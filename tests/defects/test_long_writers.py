@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 from harness import eventually
-from test_limits import Feed, send
+from test_limits import Feed, mebibytes, send
 
 
 @pytest.fixture(scope="module")
@@ -170,3 +170,13 @@ def test_JS04_a_merge_that_was_overtaken_runs_only_once_more(cluster, feed, flag
     lines = [line for line in cluster.log("coordinator-1").splitlines() if last["query_id"] in line]
     assert sum("an exact attempt begins" in line for line in lines) <= 2
     assert cluster.sql("SELECT SUM(n)::BIGINT FROM t") == [[400000]]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, reason="JS03: a small coordinator grows at each checkpoint of a wide feed")
+def test_JS03_a_wide_feed_keeps_a_small_coordinator_within_its_memory(up):
+    cluster = up("--workers 2 --coordinator-flag=--memory=250")
+    with Feed(lambda load: send(cluster, "t", {f"c{n}": [load * n, n] for n in range(1000)}, f"load-{load}")) as feed:
+        while len(feed.acknowledged) < 2000 and time.monotonic() < feed.began + 170:
+            assert mebibytes(cluster.nodes["coordinator-0"]["pid"]) <= 250, f"after {len(feed.acknowledged)} loads"
+            time.sleep(0.02)
