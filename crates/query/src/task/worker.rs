@@ -262,7 +262,7 @@ async fn compute(
 ) -> Result<Done> {
     let Task { stage, layout, .. } = task;
     let program = Arc::new(run.program(stage, &node.tasks).asking(client.clone()));
-    let widener = Widener { node, task, pinned: &run.joined, lease: &lease, spent, room: Arc::default() };
+    let widener = Widener { node, task, pinned: &run.joined, lease: &lease, spent, room: OnceLock::new() };
     let course = Arc::new(Course::new(stage.priority != Priority::Background));
     course.begin("opening");
     let segments = open(node, task).await?;
@@ -392,7 +392,7 @@ async fn delegate(node: &Arc<TaskRunner>, run: &Run, task: Task, lease: Lease) -
         }
     }
     drop(fanout);
-    let ailing = layout.workers().filter(|it| node.peers.is_unfit(it)).cloned().collect();
+    let ailing = dispatcher.unfit_in(&layout);
     let (mut effort, costs) = (accumulator.effort(), accumulator.take_costs().with_only_the_slowest());
     let wishing = accumulator.take_wishing();
     let mut output = accumulator.into_output(&stage).await?;
