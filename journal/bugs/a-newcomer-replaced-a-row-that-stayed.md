@@ -18,7 +18,7 @@ The coordinator refuses the load if such a row would replace one that equals non
 
 Records of PostgreSQL or Oracle that have no `txId` count as one transaction that may go on. So every insertion of theirs that meets another row is refused, which no other source needs: its key holds after each record.
 
-**What is left.** A feed that has no `txId` and is given a version column: an insertion with a higher version replaces the row, as that flag promises and as test_change_formats.py holds. Records with no `source` at all, which are not Debezium's own, and often use `c` for any upsert. And rows that no loaded column tells apart: a second such row is, byte for byte, the first one delivered twice, and its deletion too.
+**What is left.** A feed that is given a version column, with or without `txId`: an insertion with a higher version replaces the row, as that flag promises and as test_change_formats.py holds. Records with no `source` at all, which are not Debezium's own, and often use `c` for any upsert. And rows that no loaded column tells apart: a second such row is, byte for byte, the first one delivered twice, and its deletion too.
 
 **Tests.** Those of these ids, and tests/defects/test_unasked_erasures.py. Two tests expected the first half of a cut transaction to load, which is this loss:
 `test_an_exchange_of_keys_that_is_cut_in_two_loses_no_row` and `test_a_row_that_took_a_key_in_an_earlier_load_is_not_deleted`. They now expect its refusal too, and keep their other checks.

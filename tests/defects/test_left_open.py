@@ -19,7 +19,7 @@ BY_VERSION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N01: 
     "more", [(), pytest.param(("--version-column", "serial"), marks=BY_VERSION)], ids=["plain", "versioned"]
 )
 def test_N01_a_feed_with_no_transaction_ids_loses_no_row(up, more):
-    def rows_after(source):
+    def rows_after(source, *more):
         copy = up(ONE)
         newcomer = {"id": 1, "serial": 11}
         for op, before, after in ("c", None, {"id": 1, "serial": 10}), ("c", None, newcomer), ("d", newcomer, None):
@@ -30,7 +30,7 @@ def test_N01_a_feed_with_no_transaction_ids_loses_no_row(up, more):
         return copy.sql(ROWS)
 
     control(rows_after(lambda row: {"connector": "postgresql", "txId": row["serial"]}) == [[1, 10]])
-    assert rows_after(lambda _: {"connector": "postgresql"}) == [[1, 10]]
+    assert rows_after(lambda _: {"connector": "postgresql"}, *more) == [[1, 10]]
 
 
 def test_KB19_sync_does_not_double_a_copy_that_lacks_the_early_rows(up, tmp_path):
