@@ -77,7 +77,7 @@ One run of the whole round's build, with no slow machine. Up to its overload it 
 But workers found a sound peer slow 4 times in that minute, and up to 49 times in others, since its tasks had been overtaken. In the calm minute each verdict lasted 2 to 5 s, and moved that worker's partitions meanwhile.
 The logs do not say whose tasks those were. One suspect is that a merging node reported holders that it had sent only hedges, which find them cold. It now reports only its readers, which was not tried on machines. Another is that three or four lost tasks are enough.
 
-**After every node had lost power, the cluster took 50 s to recover, where the release before took 28.** The cause is not known. A late worker is now hedged round after round before it is left, and prompt pulses may hide an overload.
+After every node had lost power, the cluster took 50 s to recover, where the release before took 28. The judge was suspected. That build also planned the headline's join at three times its cost, which is taken for the cause.
 
 ## What is left
 
