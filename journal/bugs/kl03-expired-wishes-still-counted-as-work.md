@@ -8,6 +8,6 @@
 
 **Cause.** After a cancel, `attend` in crates/scheduler/src/governor.rs waits for the next lease, and does not look again at whether anything is due.
 
-**Fix.** Open.
+**Fix.** Work that waits for the next query, or for room on the disk, is not reported. It costs nothing.
 
 **Test.** `KL03` in tests/defects/test_outages_and_background_work.py. Its control does not cancel.

@@ -61,7 +61,7 @@ def has_background_work(cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_cancelled", fails("KL03: the governor does not look again while it waits for a lease"))
+@pytest.mark.parametrize("is_cancelled", [True, False])
 def test_KL03_a_worker_says_when_its_wishes_have_expired(up, is_cancelled):
     """A wish is forgotten within a minute once its table has gone."""
     cluster = up("--workers 2 --worker-flag=--threads=1 --coordinator-flag=--replicated-rows=100000")
