@@ -20,6 +20,6 @@
 
 **Cost.** While all zones but one are down, older files are not merged, split or purged, until the others return or are retired. A new leader counts all files as older. A large correction builds its segments once in vain.
 
-**Left.** A correction lists 8 million rows at most, and builds the segments of any more again.
+**Left.** A correction lists 8 million rows at most, and builds the segments of any more again. [An undo](kl06-an-undo-moved-other-rows-into-one-zone.md) builds a masked segment again too.
 
 **Test.** `KC02` in tests/defects/test_upkeep_and_restores.py, `after_a_long_outage` in test_taken_back_again.py, `KI02` and `KI11` in test_operators_again.py, test_last_copies.py, and `KL01` in test_outages_and_background_work.py.

@@ -8,6 +8,6 @@
 
 **Cause.** A correction that takes most of a segment writes the rest as a new one (crates/write/src/correct). It lacks the check of zones that [compaction has](compaction-moved-rows-into-one-zone.md). A retention need not run then at all.
 
-**Fix.** Open.
+**Fix.** While only one zone answers, a correction masks its rows and a retention deletes only whole segments. [The family's entry](compaction-moved-rows-into-one-zone.md) has the cost, and what is left.
 
 **Test.** `KI02` in tests/defects/test_operators_again.py. Its controls leave both zones up.

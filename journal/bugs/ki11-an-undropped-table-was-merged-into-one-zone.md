@@ -8,6 +8,6 @@
 
 **Cause.** `Snapshot::revert` in crates/catalog/src/past/revert.rs lists only the copies that were confirmed just then. crates/replication/src/upkeep/zones.rs goes by that list, as in [KD03](compaction-moved-rows-into-one-zone.md), but here no zone need be away. By the code, `RESTORE` does the same.
 
-**Fix.** Open.
+**Fix.** Compaction no longer goes by the listed holders alone. [The family's entry](compaction-moved-rows-into-one-zone.md) has the rule and its cost.
 
 **Test.** `KI11` in tests/defects/test_operators_again.py. Its control does not drop the table.

@@ -8,6 +8,6 @@
 
 **Cause.** `list_most` in crates/write/src/amend/search.rs takes the counted segments out of what was found. If another writer has meanwhile taken their rows, the next look does not call them changed. So the segment that the first attempt built from them is kept, and is committed.
 
-**Fix.** Open. What was built from those segments must be forgotten along with them.
+**Fix.** They stay among what was found until the next look, which calls them changed whatever has become of them.
 
 **Test.** `KL01` in tests/defects/test_outages_and_background_work.py. Its control has both zones up. It passes on 242eba6c.

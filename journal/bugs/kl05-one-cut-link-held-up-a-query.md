@@ -8,6 +8,6 @@
 
 **Cause.** In crates/exact/src/query.rs, the ends of a cut only add up, and a query takes its workers back only once no link is cut. Until then it repeats its attempt with no member. By the code, a query that has seen six healings waits for 32 s of calm but looks for only 30 s, and so never goes on.
 
-**Fix.** Open.
+**Fix.** A query that has nothing left to try begins afresh with all its workers every 30 s. The calm that it waits for is 16 s at most.
 
 **Test.** `KL05` in tests/defects/test_outages_and_background_work.py. Its control heals every link.

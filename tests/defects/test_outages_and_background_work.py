@@ -29,7 +29,7 @@ def timed(work):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("in_an_outage", fails("KL01: the second keeps a segment that it built before the first"))
+@pytest.mark.parametrize("in_an_outage", [False, True])
 def test_KL01_two_large_updates_at_once_add_no_row(up, in_an_outage):
     """The second must begin shortly before the first commits, so it is tried at many delays."""
     cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
@@ -108,7 +108,7 @@ def cut_only(network, pairs):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("one_link_stays_cut", fails("KL05: it takes its workers back only once no link is cut"))
+@pytest.mark.parametrize("one_link_stays_cut", [False, True])
 def test_KL05_a_query_goes_on_once_a_cut_has_shrunk_to_one_link(wired, one_link_stays_cut):  # noqa: F811
     limits = [
         f"--{role}-flag=--exact-{limit}" for role in ["worker", "coordinator"] for limit in ["memory=64", "spill=16"]
