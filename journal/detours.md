@@ -41,6 +41,17 @@ The scenario `among_workers` has 36 workers, the analysts' rate of queries and a
 
 Both runs failed the scenario's 5 s. In the first, queries turned slow a few seconds before the third cut, and stayed so to the end. Other tests were found on those cores afterwards, which is the likely cause. In the second, the p99 was already 3.4 s before the first cut.
 
+A third run had a fully optimised build, on eight cores of its own:
+
+| Cut | In it | After it |
+|---|---|---|
+| 3 from 33 | 2.3 | 0.14 |
+| 12 from 12 | 1.5 | 0.16 |
+| 18 from 18, one way | 2.1 | 0.09 |
+| Each from all | **9.6** | 0.8 |
+
+So the scenario still fails in its last cut, in which every link between workers has to find its detour. The cause has not been established.
+
 ## What it costs
 
 About 400 lines came, in `transport/way` and `transport/relay`, and none went. Each pair of workers takes about 0.8 s to find its detour. All that crosses a cut is encrypted twice, and passes through a coordinator's network, repair included. A coordinator carries 2,048 connections at most, which a cut through the middle of a thousand workers would pass. Beyond that, queries fall back as they do with no detour.
