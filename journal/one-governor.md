@@ -48,6 +48,9 @@ A lone asking took 21 s in the second row, and 9 s in the fourth.
 
 So work that always yields is best for a burst, and never ends under a lasting load. Yielding only to the tasks that came first gains a part of the one, and keeps the other.
 
+**The scenario `many_workers_starved`** passed at its first run on 128 workers, with seed 1, a release build and 16 cores. The last slow query was asked 1 s after the cores came back, and from 30 s on the p99 was 0.12 s.
+Around the minute on one core the median wait was 51 s, 535 requests were refused, some queries never became usable, and the feed waited for up to 58 s. That build also has [one judge of peers](one-judge-of-peers.md), and the earlier one was not run.
+
 ## Wrong guesses
 
 - **That laying out starved the threads which renew leases.** Those threads took 40 to 65% of the core, for pulses on some 900 awaited links. That cost does not fall when less gets done, so giving them priority made it worse.
