@@ -66,3 +66,5 @@ Those scenarios that run side by side have half the threads that they had. [A mo
 |---|---|---|
 | The first fixes, merged | Failed in one test, for a fault of the engine: `rollback::a_cold_start_serves_nobody_*` found that a new refusal also held under `--trust-catalog`. | 23.5 minutes |
 | The same, with that mended | Passed. Eleven waits used over half their limits. | 24.4 minutes |
+| The same, on a fresh machine | Passed. | 34.5 minutes with the build |
+| The fixes at the limits, merged | Failed in eight tests, none by chance. Seven showed faults of new fixes, and one required a loss that had been mended. Nine waits used over half their limits. | 27 minutes |

@@ -8,6 +8,6 @@
 
 **Cause.** `bring_back` in crates/write/src/correct/undo.rs builds a segment again if it has had a mask, on the workers that answer. The fix of [KI02](ki02-a-deletion-moved-other-rows-into-one-zone.md) covers only corrections.
 
-**Fix.** Open. Such an undo could be refused while only one zone answers.
+**Fix.** Such an undo is refused while only one zone answers, and changes nothing.
 
 **Test.** `KL06` in tests/defects/test_outages_and_background_work.py. Its control has both zones up.

@@ -130,9 +130,7 @@ def test_KL05_a_query_goes_on_once_a_cut_has_shrunk_to_one_link(wired, one_link_
     query.check()
 
 
-@pytest.mark.parametrize(
-    "in_the_outage", fails("KL06: an undo builds a masked segment again, in the zone that answers")
-)
+@pytest.mark.parametrize("in_the_outage", [False, True])
 def test_KL06_rows_that_an_undo_left_alone_outlive_either_zone(up, in_the_outage):
     cluster = up("--workers 6 --zones 2 --partitions 1 --layout fixed")
     cluster.load("t", "SELECT range AS id, 0 AS n FROM range(100000)", "--primary-key id")

@@ -478,7 +478,14 @@ async fn bring_back<'a>(
         let source = Source::Segments(vec![LocatedSegment::of(&stored, now)]);
         delivery.order(stored.info.partition, source, replacing)
     };
+    let moves_rows = !masked.is_empty();
     delivery.build_all(writes.locate(masked, now).await.into_iter().map(rebuild).collect()).await?;
+    // Building is how a coordinator finds out that a zone is down.
+    if moves_rows && delivery.fleet().is_down_to_one_zone() {
+        let why = "it would move older rows into that zone alone; try again once another is back";
+        let message = format!("the load cannot be undone while only one zone answers, since {why}");
+        return Err(Error::user(Code::CannotUndo, message));
+    }
     Ok(delivery)
 }
 
