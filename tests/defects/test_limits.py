@@ -153,7 +153,6 @@ def test_JS01_a_checkpoint_of_the_catalog_does_not_stop_a_feed(start):
     )
 
 
-@pytest.mark.xfail(reason="JS02")
 @pytest.mark.slow
 def test_JS02_a_delete_with_a_subquery_keeps_within_the_nodes_memory(start):
     small = "--worker-flag=--threads=2 --worker-flag=--memory=600 --coordinator-flag=--memory=600"
@@ -169,7 +168,6 @@ def test_JS02_a_delete_with_a_subquery_keeps_within_the_nodes_memory(start):
     assert cluster.sql("SELECT COUNT(*) FROM events") == [[3000000 if last["state"] == "exact" else 30000000]]
 
 
-@pytest.mark.xfail(reason="JS03")
 @pytest.mark.slow
 def test_JS03_a_feed_into_a_wide_table_keeps_a_worker_within_its_memory(start):
     cluster = start(2, "--workers 3 --worker-flag=--threads=2 --worker-flag=--memory=400")
@@ -182,7 +180,6 @@ def test_JS03_a_feed_into_a_wide_table_keeps_a_worker_within_its_memory(start):
     assert cluster.sql("SELECT COUNT(*) FROM t") == [[2 * loads]]
 
 
-@pytest.mark.xfail(reason="JS04")
 @pytest.mark.slow
 def test_JS04_a_merge_gets_through_beside_a_feed(start):
     cluster = start(1, "--workers 2 --worker-flag=--threads=2")
@@ -208,7 +205,6 @@ def test_JS04_a_merge_gets_through_beside_a_feed(start):
     assert last["rows"] == [["merged 800000 rows"]] and not feed.errors
 
 
-@pytest.mark.xfail(reason="JS05")
 @pytest.mark.slow
 def test_JS05_a_cancel_stops_an_aggregation_that_spills(start):
     cluster = start(2, "--workers 2 --partitions 4 --worker-flag=--threads=2 --worker-flag=--memory=8000")
@@ -229,7 +225,6 @@ def test_JS05_a_cancel_stops_an_aggregation_that_spills(start):
         )
 
 
-@pytest.mark.xfail(reason="JS06")
 @pytest.mark.slow
 def test_JS06_a_cancel_stops_the_making_of_a_partners_codes(start):
     cluster = start(2, "--workers 2 --worker-flag=--threads=2 --worker-flag=--memory=8000")
@@ -278,7 +273,6 @@ def test_JS07_a_coordinator_serves_soon_after_a_cut_from_the_catalog_has_healed(
     assert (waited := time.monotonic() - healed) < 3, f"it refused queries for {waited:.1f} s after the cut had healed"
 
 
-@pytest.mark.xfail(reason="JS08")
 @pytest.mark.slow
 def test_JS08_side_files_keep_to_the_budget_after_updates(start):
     cluster = start(2, "--workers 2 --worker-flag=--threads=2 --coordinator-flag=--projection-budget=30")
@@ -307,7 +301,6 @@ def test_JS08_side_files_keep_to_the_budget_after_updates(start):
     assert (taken := share()) <= 0.33, f"the budget is 30% of the table, and side files take {taken:.0%}"
 
 
-@pytest.mark.xfail(reason="JS09")
 @pytest.mark.slow
 def test_JS09_first_askings_are_answered_by_many_workers_on_one_core(start):
     small = "--worker-flag=--memory=400 --worker-flag=--threads=1 --coordinator-flag=--replicated-rows=100000"
@@ -337,7 +330,6 @@ def test_JS09_first_askings_are_answered_by_many_workers_on_one_core(start):
     )
 
 
-@pytest.mark.xfail(reason="JS10")
 @pytest.mark.slow
 def test_JS10_first_askings_at_once_keep_workers_within_their_memory(start):
     small = "--worker-flag=--threads=2 --worker-flag=--memory=400 --coordinator-flag=--replicated-rows=1000000"
@@ -359,7 +351,6 @@ def test_JS10_first_askings_at_once_keep_workers_within_their_memory(start):
     assert max(workers().values()) <= 400, f"workers of 400 MiB took {workers()}"
 
 
-@pytest.mark.xfail(reason="JS11")
 @pytest.mark.slow
 def test_JS11_a_delete_using_a_hot_key_does_not_list_every_pair(start):
     spill = "--worker-flag=--exact-spill=1000 --coordinator-flag=--exact-spill=1000"

@@ -2,12 +2,13 @@
 
 Whatever grows as the square of the workers shows at this size. The tables are sharded by different keys, and the partner
 counts as too large for one worker, so it lies in side files. In the second scenario every worker is killed under that
-load, and comes back without them.
+load, and comes back without them. In the third they all have one core between them for a minute, just as they begin to deal.
 """
 
 import itertools
 import json
 import math
+import os
 import random
 import shutil
 import threading
@@ -15,7 +16,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -35,6 +36,7 @@ FLAGS = "--workers 128 --partitions 128 --coordinators 3 --catalog etcd --coordi
 ORDERS, OFFERS, SMALL_LOAD = 8_000_000, 1_000_000, 2000
 RATE = ANALYSTS / THINK
 LAY_OUT_SECONDS = 300
+STARVED_SECONDS = 60
 
 OFFER = "SELECT id, (200 + hash(id, $seed) % 600)::BIGINT AS cost, (id % 9)::INTEGER AS seller"
 # One order in twenty is for one of three offers.
@@ -94,6 +96,18 @@ class Market:
         self._record("side_files_seen", state=(state := states.get("orders with offers", "none")))
         return state == "laid out: 100%"
 
+    def lay_out_and_then_deal(self, dice: random.Random) -> None:
+        """Two queries read all the joined columns, and are too few for the cluster to deal the table by itself."""
+        for shape in ("margin/0", "sellers"):
+            self._ask(dice, QUESTIONS[shape].sql(), until=0.01)
+        if not wait_for(partial(self._are_workers_idle, dice), LAY_OUT_SECONDS, every=1):
+            raise TimeoutError("the workers never ended their background work")
+        self._ask(dice, "CREATE PROJECTION dealt WITH (dealt = true) AS SELECT * FROM orders")
+
+    def _are_workers_idle(self, dice: random.Random) -> bool:
+        workers = self._client.status(self._client.shuffled(dice)[0]).get("workers", [])
+        return bool(workers) and all(it["usage"] and not it["usage"]["has_background_work"] for it in workers)
+
     def write_references(self) -> None:
         """A snapshot has none if compaction came so close to a correction that their order is not known."""
         pending = self._changes[::-1]
@@ -124,16 +138,19 @@ class Market:
             self._landed = event["reply"]["snapshot"]
 
 
-def run(scene: Scene, restarts: bool) -> None:
+def run(scene: Scene, restarts: bool = False, starves: bool = False) -> None:
     cluster = scene.start(FLAGS)
     client, faults = Client(cluster, scene.record, QUESTIONS), Faults(cluster, scene.record, scene.dice)
     faults.others["forget"] = partial(_without_side_files, scene, cluster)
+    faults.others["starve"] = partial(_on_one_core, cluster)
     market = Market(scene, client)
     market.load("offers", OFFER, OFFERS, client.coordinators)
     market.load("orders", ORDER, ORDERS, client.coordinators)
     for shape, question in QUESTIONS.items():
         client.explain(shape, question.sql(), question.plan)
-    if not wait_for(partial(market.is_laid_out, scene.dice), LAY_OUT_SECONDS, every=2):
+    if starves:
+        market.lay_out_and_then_deal(scene.dice)
+    elif not wait_for(partial(market.is_laid_out, scene.dice), LAY_OUT_SECONDS, every=2):
         raise TimeoutError("the join was never laid out")
 
     with ThreadPoolExecutor(5000) as pool:
@@ -144,6 +161,9 @@ def run(scene: Scene, restarts: bool) -> None:
                 time.sleep(10)
                 with faults.strike("forget", cluster.names("worker")):
                     pass
+            if starves:
+                with faults.strike("starve", cluster.names("worker")):
+                    time.sleep(STARVED_SECONDS)
             # Twice as long as it may take, so that as long a calm is seen.
             time.sleep(2 * CALM_AGAIN_SECONDS)
             scene.record("connections_counted", connections=_connections(), workers=len(cluster.names("worker")))
@@ -160,6 +180,21 @@ def _without_side_files(scene: Scene, cluster: Cluster, workers: list[str]) -> I
         shutil.rmtree(folder, ignore_errors=True)
     yield
     cluster.manage("up")
+
+
+@contextmanager
+def _on_one_core(cluster: Cluster, workers: list[str]) -> Iterator[None]:
+    def confine(cores: set[int]) -> None:
+        # A thread that starts during the first pass may have inherited the old cores.
+        for pid in 2 * cluster.pids(workers):
+            for thread in Path(f"/proc/{pid}/task").glob("*"):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
+
+    cores = os.sched_getaffinity(0)
+    confine({max(cores)})
+    yield
+    confine(cores)
 
 
 def _connections() -> int:

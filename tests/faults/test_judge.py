@@ -15,6 +15,7 @@ import excerpt
 import pytest
 import record
 from judge import RULES, judge
+from judge.among_workers import KINDS, cuts_among_workers_stop_nothing
 from judge.analysts import ENOUGH_QUERIES, SEEN
 from judge.coverage import intervals_cover
 from judge.history import Fault, History, Load, Query, intervals
@@ -546,6 +547,65 @@ def the_feed_falls_behind(history):
 @caught_by("many_workers_stay_calm", "strangers")
 def every_two_workers_are_connected(history):
     fed_and_restarted(history, connections=128 * 127)
+
+
+def cut_among_workers(history: History, slow: range = range(0), fed: float = 1) -> None:
+    """Makes the record one of a cut from 10 s to 30 s, in which queries are slow if they are asked in the seconds `slow`."""
+    events = [{"at": 10, "event": "fault_begins", "fault": 0, "kind": KINDS[0], "nodes": [], "consequence": None}]
+    events += [{"at": 30, "event": "fault_ends", "fault": 0}]
+    events += [{"at": began + fed, "event": "fed", "seconds": fed} for began in (15, 35)]
+    for second in range(60):
+        asked = {"at": second, "event": "asked", "query": second, "by": "any", "shape": "any"}
+        answered = second + (6 if second in slow else 0.3)
+        events += [asked, asked | {"event": "update", "update": {"state": "exact", "rows": []}, "at": answered}]
+    history.events[1:] = [history.events[0] | event for event in events]
+
+
+@caught_by("cuts_among_workers_stop_nothing", "strangers")
+def queries_wait_for_a_cut_to_heal(history):
+    cut_among_workers(history, slow=range(20, 30))
+
+
+@caught_by("cuts_among_workers_stop_nothing", "strangers")
+def queries_stay_slow_after_a_cut(history):
+    cut_among_workers(history, slow=range(40, 45))
+
+
+@caught_by("cuts_among_workers_stop_nothing", "strangers")
+def a_correction_waits_in_a_cut(history):
+    cut_among_workers(history, fed=11)
+
+
+def fed_for_an_hour(history: History, write: float = 4, error: str | None = None, late: float = 0.5, held: int = 900):
+    """Makes the record one of a feed whose queries take 0.3 s, and whose last minute is as given."""
+    events = [{"at": 0, "event": "feed_begins"}]
+    for second in range(0, 3600, 60):
+        asked = {"at": second, "event": "asked", "query": second, "by": "any", "shape": "any"}
+        answered = second + (late if second == 3540 else 0.3)
+        events += [asked, asked | {"event": "update", "update": {"state": "exact", "rows": []}, "at": answered}]
+    events += [{"at": 3590, "event": "written", "kind": "load", "seconds": write, "error": error}]
+    events += [{"at": 3590, "event": "weighed", "mebibytes": {"worker-0": held}, "cpu_seconds": {}}]
+    history.events[1:] = [history.events[0] | event for event in events]
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def a_write_waits(history):
+    fed_for_an_hour(history, write=6)
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def a_write_fails(history):
+    fed_for_an_hour(history, error="out_of_memory")
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def queries_slow_down_under_a_feed(history):
+    fed_for_an_hour(history, late=0.7)
+
+
+@caught_by("a_long_feed_slows_nothing", "strangers")
+def a_node_outgrows_its_memory(history):
+    fed_for_an_hour(history, held=1001)
 
 
 @caught_by("a_line_each_second")
@@ -1137,6 +1197,12 @@ def test_a_restarted_cluster_may_be_slow_for_half_a_minute():
     history = History(pickle.loads(original("strangers")))
     fed_and_restarted(history)
     assert not list(many_workers_stay_calm(History(history.events)))
+
+
+def test_a_cut_among_workers_that_slows_nothing_breaks_no_rule():
+    history = History(pickle.loads(original("strangers")))
+    cut_among_workers(history)
+    assert not list(cuts_among_workers_stop_nothing(History(history.events)))
 
 
 def test_a_cancel_that_comes_too_late_may_be_answered_404():

@@ -35,6 +35,8 @@ const MOST_RACES_LOST: u32 = 8;
 const LONGEST_TURN: Duration = Duration::from_secs(2);
 /// A reader holds back no more entries than this beyond their time, or it could fill the catalog.
 const MOST_HELD_BACK: u64 = 10_000;
+/// The history may take one part in this many of a coordinator's memory. A feed that needs more has a shorter one.
+const SHARE_OF_MEMORY: u64 = 4;
 
 #[derive(Clone)]
 pub enum Backend {
@@ -81,6 +83,8 @@ pub struct Catalog {
     mending: tokio::sync::Mutex<()>,
     /// When the turn that another coordinator has asked for ends.
     given_turn: Mutex<Option<Instant>>,
+    /// The entry with which this coordinator begins, if the log has had no room for it yet.
+    owed_start: tokio::sync::Mutex<Option<Change>>,
     neighbours: OnceLock<Weak<dyn Neighbours>>,
     /// Whether its entries are stamped. Tables keep their earlier versions from the first that is, so somebody must then forget those.
     stamps: bool,
@@ -112,8 +116,24 @@ impl Catalog {
     }
 
     /// Commits the entry with which a coordinator begins, and which must come before any other of its own.
+    /// One that a full catalog lists already may answer from it meanwhile.
     pub async fn enrol(&self, name: &str, address: &str) -> Result<()> {
-        self.append(Change::Coordinator { name: name.into(), address: address.into() }, false).await.map(drop)
+        *self.owed_start.lock().await =
+            Some(Change::Coordinator { name: name.into(), address: address.into() });
+        let is_listed = || self.known().coordinators.get(name).is_some_and(|listed| listed == address);
+        match self.commit_start().await {
+            Err(error) if error.code == Code::CatalogFull && is_listed() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn commit_start(&self) -> Result<()> {
+        let mut owed = self.owed_start.lock().await;
+        if let Some(start) = owed.clone() {
+            self.append_if(start, false, |_| Ok(())).await?;
+        }
+        *owed = None;
+        Ok(())
     }
 
     /// Commits entries that change nothing, until the log has gone beyond this version.
@@ -131,7 +151,7 @@ impl Catalog {
     /// A catalog on any log, of which it has read nothing yet.
     pub fn over(log: Box<dyn Log>) -> Self {
         let log = Arc::<dyn Log>::from(log);
-        let (turn, mending, given_turn, neighbours) = Default::default();
+        let (turn, mending, given_turn, owed_start, neighbours) = Default::default();
         Self {
             follower: Follower::new(log.clone()),
             log,
@@ -139,6 +159,7 @@ impl Catalog {
             turn,
             mending,
             given_turn,
+            owed_start,
             neighbours,
             stamps: false,
         }
@@ -317,12 +338,7 @@ impl Catalog {
 
     /// The snapshots after which more workers joined, from version `since` on, as far as history has them.
     pub fn before_workers_joined(&self, since: u64) -> Vec<Arc<Snapshot>> {
-        let history = self.follower.known();
-        let before_more = |version| {
-            let (before, after) = (history.at(version)?, history.at(version + 1)?);
-            (after.workers.len() > before.workers.len()).then_some(before)
-        };
-        (since.max(history.oldest())..history.latest().version).filter_map(before_more).collect()
+        self.follower.known().before_workers_joined(since)
     }
 
     /// Of a version that is known.
@@ -371,10 +387,12 @@ impl Catalog {
         change: Change,
         rule: impl Fn(&History) -> Result<()>,
     ) -> Result<Arc<Snapshot>> {
+        self.commit_start().await?;
         self.append_if(change, true, rule).await
     }
 
     async fn append(&self, change: Change, must_be_confirmed: bool) -> Result<Arc<Snapshot>> {
+        self.commit_start().await?;
         self.append_if(change, must_be_confirmed, |_| Ok(())).await
     }
 
@@ -516,14 +534,25 @@ impl Catalog {
         self.forget_unread(age, None).await
     }
 
-    /// The same, but for those from the oldest that is still being read.
+    /// Whether the history has outgrown its share of memory.
+    pub fn is_too_long(&self) -> bool {
+        let history = self.follower.known();
+        history.oldest_within(room_for_history()) > history.oldest()
+    }
+
+    /// As [`Self::forget_older_than`], but for those from the oldest that is still being read. A history that
+    /// [is too long](Self::is_too_long) loses a third, however young.
     pub async fn forget_unread(&self, age: Duration, oldest_read: Option<u64>) -> Result<()> {
         // A checkpoint beyond the end of a log that has been rolled back would hide that.
         self.latest().await?;
         let history = self.follower.known();
-        let Some(old) = history.as_old_as(age) else { return Ok(()) };
+        let old = history.as_old_as(age).unwrap_or(0);
         let needed = history.needed_to_undo(old).max(history.as_old_as(3 * age).unwrap_or(0));
-        let version = oldest_read.unwrap_or(old).min(needed).clamp(old.saturating_sub(MOST_HELD_BACK), old);
+        let mut version =
+            oldest_read.unwrap_or(old).min(needed).clamp(old.saturating_sub(MOST_HELD_BACK), old);
+        if self.is_too_long() {
+            version = version.max(history.oldest_within(room_for_history() * 2 / 3));
+        }
         let signer = self.signer.clone();
         let encoded = move || {
             history.checkpoint(version).map(|it| checkpoint_record(&signer, &it.0, &it.1)).transpose()
@@ -560,6 +589,10 @@ impl Catalog {
     pub fn secret(&self) -> [u8; 32] {
         self.signer.sign("secret", &self.follower.known().lasting.secret)
     }
+}
+
+fn room_for_history() -> u64 {
+    ballpark_memory::total() as u64 / SHARE_OF_MEMORY
 }
 
 /// With its version.

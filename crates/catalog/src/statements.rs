@@ -10,6 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::history::retain;
 use crate::{Change, History, Snapshot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,14 +99,31 @@ pub struct SavedStatement {
     outcome: String,
 }
 
+/// In the place of a key.
+const NONE_SINCE: &str = "none since";
+
 impl SavedStatement {
+    /// Comes before the backup's own, once the table is there. Those that changed its predecessor since the backup have been
+    /// taken back, and so may run again. A table's id is the version that made it.
+    pub fn none_since_backup_of(table: &str, table_id: u64) -> Self {
+        Self { key: NONE_SINCE.into(), subject: Subject::Table(table.into()), outcome: table_id.to_string() }
+    }
+
+    /// One that found nothing to do names its table only in its outcome.
+    pub fn is_about(&self, table: &str) -> bool {
+        let in_outcome = self.outcome.strip_prefix("there is no ").or(self.outcome.strip_suffix(" exists"));
+        self.subject.name().or(in_outcome) == Some(table)
+    }
+
     fn key(&self) -> Option<(u128, u128)> {
         let (id, text) = self.key.split_once(' ')?;
         u128::from_str_radix(id, 16).ok().zip(u128::from_str_radix(text, 16).ok())
     }
 
     pub(crate) fn check(&self) -> Result<()> {
-        self.key().map(drop).ok_or_else(|| Error::user(Code::BadBackup, "the id of a statement is damaged"))
+        (self.key == NONE_SINCE || self.key().is_some())
+            .then_some(())
+            .ok_or_else(|| Error::user(Code::BadBackup, "the id of a statement is damaged"))
     }
 }
 
@@ -115,6 +133,14 @@ struct Done {
     table_id: Option<u64>,
     version: u64,
     outcome: String,
+}
+
+impl Done {
+    /// Whether it was a DROP or a renaming. If that ran again, it would take a restored table away too.
+    fn took_table_away(&self) -> bool {
+        let altered = self.outcome.strip_prefix("altered ");
+        self.outcome.starts_with("dropped") || altered.is_some_and(|name| Some(name) != self.subject.name())
+    }
 }
 
 /// By [`StatementId::key`].
@@ -131,6 +157,15 @@ impl Statements {
 
     /// Those that are there already stay as they are.
     pub fn restore(&mut self, saved: &[SavedStatement], version: u64) {
+        for table in saved.iter().filter(|it| it.key == NONE_SINCE) {
+            let made = table.outcome.parse().unwrap_or(0);
+            retain(&mut self.0, |_, done| {
+                done.subject.name() != table.subject.name()
+                    || done.version >= made
+                    || done.subject.is_rows()
+                    || done.took_table_away()
+            });
+        }
         for (key, it) in saved.iter().filter_map(|it| Some((it.key()?, it))) {
             let done =
                 Done { subject: it.subject.clone(), table_id: None, version, outcome: it.outcome.clone() };
@@ -147,17 +182,11 @@ impl Statements {
 
     /// Forgets the changes to the rows of all other tables.
     pub fn retain_tables(&mut self, stays: impl Fn(u64) -> bool) {
-        self.retain(|done| !done.subject.is_rows() || done.table_id.is_some_and(&stays));
+        retain(&mut self.0, |_, done| !done.subject.is_rows() || done.table_id.is_some_and(&stays));
     }
 
     pub fn retain_up_to(&mut self, version: u64) {
-        self.retain(|done| done.version <= version);
-    }
-
-    fn retain(&mut self, keep: impl Fn(&Done) -> bool) {
-        for (key, _) in self.0.clone().iter().filter(|(_, done)| !keep(done)) {
-            self.0.remove(key);
-        }
+        retain(&mut self.0, |_, done| done.version <= version);
     }
 }
 

@@ -382,6 +382,12 @@ impl VisitorMut for Prepare {
             flow(unheeded::in_query(query))?;
         }
         literals::in_query(query);
+        if let SetExpr::Select(select) = &mut *query.body
+            && using::joins_by_names(&select.from)
+        {
+            name_columns(select);
+            using::coalesce_merged(select, query.order_by.as_mut());
+        }
         clauses::of_query(query);
         if self.nested_queries > 1 {
             clauses::limit_offset(query);
@@ -457,6 +463,7 @@ impl VisitorMut for Prepare {
                     scopes::group_by_no_constants(select);
                     flow(scopes::write_out_aliases(select))?;
                     using::qualify_merged(select, order.as_deref_mut());
+                    using::mark_merged(select);
                     flow(using::require_plain_merged(select, order.as_deref()))?;
                     flow(asof::spell_out_using(select, order.as_deref_mut()))?;
                     flow(using::keep_all_columns(select, &mut self.merging, self.depth > 0))?;

@@ -56,6 +56,12 @@ impl Scope {
                 return Err(table.namesake_error());
             }
             if !self.items.contains(&table) {
+                if self.items.iter().any(|it| it.name == table.name && it.schema.is_some()) {
+                    let name = &table.name;
+                    let what = format!("a column names another schema than that of the nearest table {name}");
+                    let advice = format!("if two tables here are called {name}, give one an alias");
+                    return Err(Error::user(Code::BadSql, format!("{what}; {advice}")));
+                }
                 self.unfound.push((table, namesakes));
             }
         }

@@ -3,8 +3,8 @@
 //! A killed node refuses connections, but a paused or cut-off one looks just like one that is thinking.
 //! So while anything is awaited from a node, it is sent a *pulse* four times a second, which also renews
 //! the leases of its tasks. Only one is out at a time, so that a node that hears but cannot answer gets no more.
-//! A link that carries much gives its pulses a connection of their own, so that they never queue behind a
-//! segment. The others do not, since every worker would double its handshakes just when all are late.
+//! A pulse first takes the requests' connection, which costs no handshake. If that is slow, pulses get a *line* of
+//! their own, which [a thread of their own](crate::pulses) drives at each end. So they wait behind no work.
 //!
 //! ```text
 //!  0          250 ms             700 ms           1.2 s          3 s
@@ -31,10 +31,11 @@ use std::time::Duration;
 use ballpark_error::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion_distributed::grpc::BoxCloneSyncChannel;
+use futures::TryFutureExt;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -47,13 +48,17 @@ use uuid::Uuid;
 
 use crate::credentials::Dialling;
 use crate::lease::{Renew, TERM};
+use crate::pulses::{self, Answer, Lane, Line};
+use crate::way::Way;
 use crate::wire::{self, Frames};
 use crate::{Budget, Credentials, Extra, Request};
 
 const PULSE_EVERY: Duration = Duration::from_millis(250);
+/// Pulses would otherwise take much of what a starved machine has. A lease still outlasts one that is lost.
+const PULSE_IN_AN_OVERLOAD_EVERY: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(50);
 /// A pulse unanswered for this long makes the node silent.
-const SILENT_AFTER: Duration = Duration::from_millis(450);
+pub(crate) const SILENT_AFTER: Duration = Duration::from_millis(450);
 const SILENT_IN_AN_OVERLOAD_AFTER: Duration = Duration::from_secs(2);
 /// A pulse unanswered for this long is sent again on new connections. After a cut, the old ones would
 /// wait out TCP's ever longer pauses between retransmissions.
@@ -70,13 +75,13 @@ const PAD_AFTER: u32 = 6;
 const PAD_EVERY: u32 = 24;
 /// More than a jumbo frame.
 const PADDING_BYTES: usize = 9216;
-/// Pulses get their own connection once so many bytes have passed during a wait.
-const BULK_BYTES: u64 = 64 << 10;
+/// Pulses get their own connection once one has waited so long on that of the requests.
+const APART_AFTER: Duration = Duration::from_millis(100);
+const CLOSE_PULSES_AFTER: Duration = Duration::from_secs(10);
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(300);
 /// A node with more open links than these closes an idle one much sooner. They are enough for a branch of 1,000 workers.
 const FEW_LINKS: usize = 32;
 const CLOSE_SPARE_AFTER: Duration = Duration::from_secs(30);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finds a single broken connection to a node that still answers pulses. Only sent while a reply is due.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
@@ -109,6 +114,7 @@ pub(crate) struct Link {
     origin: Arc<Origin>,
     counters: Arc<Counters>,
     state: Mutex<State>,
+    pub way: watch::Sender<Way>,
     silent: AtomicBool,
     /// Changes at every tick of silence. Requests count these to know when to give up.
     silent_ticks: watch::Sender<()>,
@@ -120,11 +126,9 @@ pub(crate) struct Link {
 struct State {
     requests: Option<BoxCloneSyncChannel>,
     to_a_coordinator: Option<BoxCloneSyncChannel>,
-    pulses: Option<BoxCloneSyncChannel>,
+    pulses: Option<Line>,
     last_pulse: Instant,
     awaited: usize,
-    /// The bytes that had passed when nothing was last awaited.
-    bytes_when_idle: u64,
     tasks: HashSet<Uuid>,
     /// A request was dropped and none has been answered since. Hedged tasks end that way, and their
     /// node must still be found out.
@@ -159,7 +163,6 @@ impl Link {
                 pulses: None,
                 last_pulse: Instant::now(),
                 awaited: 0,
-                bytes_when_idle: 0,
                 tasks: HashSet::new(),
                 in_doubt: false,
                 pulses_since_reply: 0,
@@ -167,11 +170,33 @@ impl Link {
                 asked_about: Instant::now(),
                 was_there: None,
             }),
+            way: watch::Sender::default(),
             silent: AtomicBool::new(false),
             silent_ticks: watch::Sender::new(()),
             wanted: Notify::new(),
             pinging: tokio::sync::Mutex::default(),
         })
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn silent_ticks(&self) -> watch::Receiver<()> {
+        self.silent_ticks.subscribe()
+    }
+
+    /// Unlike [`Self::is_silent`], this does not keep the node probed.
+    pub fn is_known_silent(&self) -> bool {
+        self.silent.load(Relaxed)
+    }
+
+    /// Whether the node answers a padded pulse on a new connection. Its bytes are no sign of life on the link's own way.
+    pub async fn answers_by(&self, way: watch::Receiver<Way>) -> bool {
+        let channel = self.dial_by(way, &self.origin.credentials.to_any_node, Arc::default());
+        let pulse = wire::encode(&Renew { tasks: Vec::new(), padding: vec![0; PADDING_BYTES] });
+        let Ok(pulse) = pulse else { return false };
+        unary(channel, Renew::METHOD, None, pulse).await.is_ok()
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -197,6 +222,10 @@ impl Link {
 
     pub fn channel(&self) -> BoxCloneSyncChannel {
         self.wanted.notify_one();
+        self.requests_channel()
+    }
+
+    fn requests_channel(&self) -> BoxCloneSyncChannel {
         let dial = || self.dial(&self.origin.credentials.to_any_node);
         self.state.lock().requests.get_or_insert_with(dial).clone()
     }
@@ -293,10 +322,10 @@ impl Link {
         true
     }
 
-    /// One burst of rows would otherwise leave the link with two connections for as long as it lasts.
+    /// One busy moment would otherwise leave the link with two connections for as long as it lasts.
     fn close_unused_pulses(&self) {
         let state = &mut *self.state.lock();
-        state.pulses.take_if(|_| state.last_pulse.elapsed() >= CLOSE_SPARE_AFTER);
+        state.pulses.take_if(|_| state.last_pulse.elapsed() >= CLOSE_PULSES_AFTER);
     }
 
     /// Returns once none is needed.
@@ -305,7 +334,7 @@ impl Link {
         loop {
             tokio::time::sleep_until(next).await;
             let sent = Instant::now();
-            next = sent + PULSE_EVERY;
+            next = sent + if self.is_overloaded() { PULSE_IN_AN_OVERLOAD_EVERY } else { PULSE_EVERY };
             let Some(renew) = self.due_pulse() else { break };
             let is_padded = !renew.padding.is_empty();
             let answered = self.pulse(renew).await;
@@ -338,7 +367,7 @@ impl Link {
     /// Whether the node answered in time.
     async fn pulse(&self, renew: Renew) -> bool {
         let Ok(message) = wire::encode(&renew) else { return false };
-        let mut reply = pin!(unary(self.pulse_channel(), Renew::METHOD, None, message));
+        let mut reply = pin!(self.send_pulse(message));
         let (mut waited, mut quiet) = (Duration::ZERO, Duration::ZERO);
         let connections = self.counters.connections.load(Relaxed);
         let is_taken = || self.counters.connections.load(Relaxed) > connections;
@@ -347,17 +376,20 @@ impl Link {
             let received = self.traffic().received;
             let reply = tokio::select! {
                 biased;
-                reply = &mut reply => Some(reply.is_ok()),
-                () = sleep(TICK) => None,
+                reply = &mut reply => Some(reply),
+                () = self.tick() => None,
             };
-            let is_heard = reply.unwrap_or_else(|| self.traffic().received != received);
-            // A node that comes back after longer was truly away.
-            if is_heard && !was_silent && (SILENT_AFTER..CALL_PATIENCE).contains(&quiet) {
+            let is_heard = reply.map_or_else(|| self.traffic().received != received, |it| it.is_some());
+            let says_it_is_late = reply.flatten().is_some_and(|answer| answer.is_late);
+            if is_heard
+                && !was_silent
+                && (says_it_is_late || (SILENT_AFTER..self.away_after()).contains(&quiet))
+            {
                 let peers = self.origin.open_links.load(Relaxed);
                 self.origin.budget.note_late(&self.address, peers, Instant::now().into_std());
             }
-            if let Some(is_answered) = reply {
-                return is_answered;
+            if let Some(answer) = reply {
+                return answer.is_some();
             }
             (waited, quiet) = (waited + TICK, if is_heard { Duration::ZERO } else { quiet + TICK });
             if quiet >= self.silent_after() {
@@ -368,54 +400,92 @@ impl Link {
         false
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.origin.budget.is_overloaded(Instant::now().into_std())
+    }
+
+    /// A node that comes back after longer was not late, but truly away.
+    fn away_after(&self) -> Duration {
+        if self.is_overloaded() { CALL_PATIENCE } else { REDIAL_AFTER }
+    }
+
     fn silent_after(&self) -> Duration {
-        let is_excused =
-            !self.silent.load(Relaxed) && self.origin.budget.is_overloaded(Instant::now().into_std());
+        let is_excused = !self.silent.load(Relaxed) && self.is_overloaded();
         if is_excused { SILENT_IN_AN_OVERLOAD_AFTER } else { SILENT_AFTER }
     }
 
-    fn pulse_channel(&self) -> BoxCloneSyncChannel {
+    async fn send_pulse(&self, message: Bytes) -> Option<Answer> {
+        if self.has_a_line() {
+            if let Some(answer) = self.line().send(message.clone()).await {
+                return Some(answer);
+            }
+            // The node may have been restarted since the line was last used.
+            self.state.lock().pulses = None;
+        }
+        let apart = async {
+            sleep(APART_AFTER).await;
+            while !self.may_dial() {
+                sleep(PULSE_EVERY).await;
+            }
+            self.line().send(message.clone()).await
+        };
+        tokio::select! {
+            reply = unary(self.requests_channel(), Renew::METHOD, None, message.clone()) => reply.ok().map(|_| Answer::default()),
+            Some(answer) = apart => Some(answer),
+        }
+    }
+
+    /// While a pulse depends on this node's own network threads, the time that those keep it waiting is not counted.
+    async fn tick(&self) {
+        sleep(TICK).await;
+        if !self.has_a_line() {
+            _ = self.origin.network.spawn(async {}).await;
+        }
+    }
+
+    fn has_a_line(&self) -> bool {
+        self.state.lock().pulses.is_some()
+    }
+
+    fn line(&self) -> Line {
         let state = &mut *self.state.lock();
         state.last_pulse = Instant::now();
-        let is_apart =
-            state.pulses.is_some() || self.bytes() - state.bytes_when_idle > BULK_BYTES && self.may_dial();
-        let channel = if is_apart { &mut state.pulses } else { &mut state.requests };
-        channel.get_or_insert_with(|| self.dial(&self.origin.credentials.to_any_node)).clone()
+        let open = || {
+            let (ways, dialling) = (self.way.subscribe(), self.origin.credentials.to_any_node.clone());
+            Line::open(self.dialler(ways, dialling, self.counters.clone()).connect(Lane::Pulses))
+        };
+        state.pulses.get_or_insert_with(open).clone()
     }
 
     /// Whether another connection may be opened, though none is known to be broken.
-    fn may_dial(&self) -> bool {
+    pub fn may_dial(&self) -> bool {
         self.origin.budget.allows(Extra::Retry, Instant::now().into_std())
     }
 
-    fn bytes(&self) -> u64 {
-        let Traffic { sent, received } = self.traffic();
-        sent + received
-    }
-
     /// Later requests will open new connections. Those under way keep the old ones.
-    fn hang_up(&self) {
+    pub fn hang_up(&self) {
         let mut state = self.state.lock();
         (state.requests, state.to_a_coordinator, state.pulses) = (None, None, None);
     }
 
     /// A connection that opens when it is first used, and again after it breaks.
-    fn dial(&self, &(ref tls, name): &Dialling) -> BoxCloneSyncChannel {
-        let (address, tls, counters) =
-            (self.address.clone(), TlsConnector::from(tls.clone()), self.counters.clone());
-        let connect = tower::service_fn(move |_| {
-            let (address, tls) = (address.clone(), tls.clone());
-            let (reads, writes) = (counters.clone(), counters.clone());
-            async move {
-                let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-                reads.connections.fetch_add(1, Relaxed);
-                wire::tune(&socket)?;
-                let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
-                let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
-                let name = ServerName::try_from(name).map_err(io::Error::other)?;
-                tls.connect(name, socket).await.map(TokioIo::new)
-            }
-        });
+    fn dial(&self, dialling: &Dialling) -> BoxCloneSyncChannel {
+        self.dial_by(self.way.subscribe(), dialling, self.counters.clone())
+    }
+
+    fn dialler(&self, ways: watch::Receiver<Way>, dialling: Dialling, counters: Arc<Counters>) -> Dialler {
+        Dialler { address: self.address.clone(), origin: self.origin.clone(), ways, dialling, counters }
+    }
+
+    fn dial_by(
+        &self,
+        ways: watch::Receiver<Way>,
+        dialling: &Dialling,
+        counters: Arc<Counters>,
+    ) -> BoxCloneSyncChannel {
+        let dialler = self.dialler(ways, dialling.clone(), counters);
+        let connect =
+            tower::service_fn(move |_| dialler.clone().connect(Lane::Requests).map_ok(TokioIo::new));
         let _network = self.origin.network.enter();
         let channel = self.endpoint.connect_with_connector_lazy(connect);
         BoxCloneSyncChannel::new(channel.map_request(|mut request: http::Request<_>| {
@@ -424,6 +494,47 @@ impl Link {
             request.headers_mut().insert(wire::TIME_ZONES_HEADER, rules);
             request
         }))
+    }
+}
+
+/// What it takes to open a connection of a link.
+#[derive(Clone)]
+struct Dialler {
+    address: String,
+    origin: Arc<Origin>,
+    ways: watch::Receiver<Way>,
+    dialling: Dialling,
+    counters: Arc<Counters>,
+}
+
+impl Dialler {
+    /// Requests that are still waiting for their connection follow the link to its next way.
+    async fn connect(self, lane: Lane) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin> {
+        loop {
+            let way = self.ways.borrow().clone();
+            tokio::select! {
+                biased;
+                () = way.abandoned.cancelled() => {}
+                connected = self.connect_by(&way, lane) => return connected,
+            }
+        }
+    }
+
+    async fn connect_by(
+        &self,
+        way: &Way,
+        lane: Lane,
+    ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
+        let (reads, writes, (tls, name)) =
+            (self.counters.clone(), self.counters.clone(), self.dialling.clone());
+        let mut socket = way.connect(&self.address, &self.origin.credentials).await?;
+        reads.connections.fetch_add(1, Relaxed);
+        if lane == Lane::Pulses {
+            socket.write_u8(pulses::MARK).await?;
+        }
+        let socket = InspectReader::new(socket, move |bytes| count(&reads.received, bytes));
+        let socket = InspectWriter::new(socket, move |bytes| count(&writes.sent, bytes));
+        TlsConnector::from(tls).connect(ServerName::try_from(name).map_err(io::Error::other)?, socket).await
     }
 }
 
@@ -486,9 +597,6 @@ struct Awaited<'a> {
 impl<'a> Awaited<'a> {
     fn new(link: &'a Link, task: Option<Uuid>) -> Self {
         let mut state = link.state.lock();
-        if state.awaited == 0 {
-            state.bytes_when_idle = link.bytes();
-        }
         state.awaited += 1;
         state.tasks.extend(task);
         state.asked_about = Instant::now();

@@ -23,7 +23,7 @@ use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::connection::{
-    Client, Coordinator, IN_DOUBT, OUTAGE, RETRY_PAUSE, may_have_happened, send, unless_refused,
+    Client, Coordinator, IN_DOUBT, OUTAGE, RETRY_PAUSE, may_have_happened, send, unless_refused, whole_reply,
 };
 use super::update::Query;
 
@@ -264,7 +264,8 @@ pub(super) fn naming_files(schema: &Schema, versions: &BTreeMap<String, String>)
 }
 
 async fn reply_to<T: DeserializeOwned>(coordinator: &Coordinator, request: RequestBuilder) -> Result<T> {
-    send(coordinator, request).await?.json().await.map_err(|error| coordinator.broken(error))
+    // A proxy may answer in its place.
+    whole_reply(coordinator, request).await?.json().map_err(|_| coordinator.silent())
 }
 
 /// Stops quietly once the request has gone: its own outcome says why.

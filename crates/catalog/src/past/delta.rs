@@ -17,7 +17,7 @@ use crate::{Definition, MaskFiles, Provenance, Stored, Table};
 /// What a record that has no statistics weighs in a checkpoint, as a share of a segment.
 const LIGHT: f64 = 0.125;
 /// A segment has statistics for each column, and weighs as more than one if they take more than this.
-const USUAL_BYTES: f64 = 8192.0;
+pub(super) const USUAL_BYTES: f64 = 8192.0;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Delta {
@@ -180,6 +180,15 @@ impl Delta {
             let own = if let Was::Gone(stored) = was { Some(stored) } else { None };
             own.into_iter().chain(was.mask().into_iter().flat_map(MaskFiles::files).map(|(file, _)| file))
         })
+    }
+
+    /// Given the segments of the later state that need such a file, leaves those of the earlier state that do.
+    pub fn trace_need(&self, needy: &mut HashSet<SegmentId>, is_such: impl Fn(SegmentId) -> bool) {
+        for (&id, was) in &self.segments {
+            let needs =
+                |mask: &MaskFiles| is_such(id) || mask.files().iter().any(|(it, _)| is_such(it.info.id));
+            _ = if was.mask().is_some_and(needs) { needy.insert(id) } else { needy.remove(&id) };
+        }
     }
 
     /// A mask file that several deltas list is counted in each.

@@ -1,6 +1,7 @@
 //! Which table a name meant at some moment, and who may see that.
 //!
-//! Rights are those of the present. Whoever may read a table may read its earlier versions. Grants go by name, and a name's
+//! Rights are those of the present. Whoever may read a table may read its earlier versions, but for what was deleted before
+//! their grant. Grants go by name, and a name's
 //! grants may be meant for a new table, so one that has been dropped or replaced is seen only by those who could have dropped it.
 
 use std::sync::Arc;
@@ -38,7 +39,7 @@ pub fn without_version(name: &str) -> &str {
 }
 
 impl Moment {
-    fn follows(self, event: &Event) -> bool {
+    pub(super) fn follows(self, event: &Event) -> bool {
         match self {
             Self::Version(version) => event.version <= version,
             Self::Time(time) => event.stamp.time <= time,
@@ -149,6 +150,12 @@ impl Snapshot {
             && self.former_bearers(name).next().is_none()
     }
 
+    /// Whether the table of this name has taken it over from another, of which it may be a copy.
+    pub fn is_successor(&self, name: &str) -> bool {
+        let timeline = self.tables.get(name).and_then(|table| self.past.of(table.id));
+        timeline.is_some_and(|it| !self.is_only_bearer(name, it))
+    }
+
     /// The changes that made the versions which this name finds, and any that dropped its table. The newest comes first.
     pub fn history_of(&self, name: &str) -> Result<Vec<&Event>> {
         let mut events = Vec::new();
@@ -193,6 +200,7 @@ impl Snapshot {
             let is_meant = timeline.names().all(|it| it == name) || self.is_only_bearer(name, timeline);
             match timeline.made_by(moment) {
                 Ok(made) if is_meant || timeline.name_at(made.version) == name => {
+                    self.require_former_reader(name, timeline, made.version)?;
                     return Ok(TableVersion { table_id, version: made.version });
                 }
                 Err(Some(ended)) if ended.action != Action::Drop && is_meant => {

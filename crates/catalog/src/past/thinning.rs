@@ -10,15 +10,18 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
+use ballpark_storage::SegmentId;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::delta::Cost;
+use super::delta::{Cost, USUAL_BYTES};
 use super::{Action, Earlier, Timeline};
 use crate::{Snapshot, personal_schema_of, tombstones_owner};
 
 /// A day of small writes, one every five seconds, weighs about half of this.
 const SPARE_WEIGHT: f64 = 50_000.0;
+/// On a small coordinator it is less, so that they take at most one part in this many of its memory.
+const SHARE_OF_MEMORY: usize = 8;
 const SPARE_BYTES: f64 = (1u64 << 30) as f64;
 /// The share of a table's versions that one step of thinning forgets.
 const THINNED: f64 = 0.125;
@@ -37,7 +40,8 @@ pub struct Allowance {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { weight: SPARE_WEIGHT, bytes: SPARE_BYTES }
+        let affordable = (ballpark_memory::total() / SHARE_OF_MEMORY) as f64 / USUAL_BYTES;
+        Self { weight: SPARE_WEIGHT.min(affordable), bytes: SPARE_BYTES }
     }
 }
 
@@ -98,6 +102,20 @@ impl Snapshot {
         };
         for (&id, timeline) in &self.past.timelines {
             timeline.earlier.iter().take_while(|it| is_old(it)).for_each(|it| forgetting.add(id, it));
+        }
+        forgetting
+    }
+
+    /// A table's earlier versions that cannot be read without some files, none of which the table itself lists.
+    pub fn versions_that_need(&self, table_id: u64, is_lost: impl Fn(SegmentId) -> bool) -> Forgetting {
+        let (mut forgetting, mut needy) = (Forgetting::default(), HashSet::new());
+        // Deleted keys go only with the versions of their table.
+        let timeline = self.past.of(table_id).filter(|it| tombstones_owner(&it.name).is_none());
+        for earlier in timeline.iter().flat_map(|it| it.earlier.iter().rev()) {
+            earlier.delta.trace_need(&mut needy, &is_lost);
+            if !needy.is_empty() {
+                forgetting.add(table_id, earlier);
+            }
         }
         forgetting
     }

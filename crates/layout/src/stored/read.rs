@@ -20,7 +20,7 @@ use super::join::{Join, LazyHoldings, Partner, Seeker, digest};
 use super::terms::Terms;
 use super::wishes::Need;
 use crate::LayoutStore;
-use crate::seek::Spent;
+use crate::seek::{Reservation, Spent};
 
 /// A file that is being patched is made again at this age, since it has values that the partner has deleted.
 pub(super) const RENEW_AFTER: Duration = Duration::from_secs(3600);
@@ -41,6 +41,8 @@ pub struct Reader<'a> {
     pub priority: Priority,
     pub lease: Lease,
     pub spent: Arc<Mutex<Spent>>,
+    /// All its edges share it. It is not theirs, since a wish for codes may keep an edge long after its task.
+    pub room: &'a Reservation,
 }
 
 /// For each taken column, something for each segment.
@@ -111,10 +113,15 @@ impl Reader<'_> {
         let needs = needs.collect_vec();
         let sought: f64 = needs.iter().filter(|it| it.1 == Need::Seeking).map(|it| it.2).sum();
         self.spent.lock().lacks_side_files |= sought > MUCH * needs.iter().map(|it| it.2).sum::<f64>();
-        *stored.budget.lock() = Some(self.terms.budget);
         if stored.wishes.lock().note((&join, &taken), (&partner, &follower), needs.into_iter(), &self.holders)
         {
-            stored.wished.notify_one();
+            self.node.governor.note_wish();
+        }
+        if self.room.get().is_none()
+            && let Some(room) =
+                self.node.seeking.room.reserve(self.priority, sought as usize, widening.columns.len()).await
+        {
+            _ = self.room.set(room);
         }
         let sources = files.iter().enumerate().map(|(taken, files)| edge.sources(taken, segments, files));
         Ok(places.into_iter().zip(sources).collect())

@@ -33,6 +33,8 @@ use super::keys::{KeyNumbers, Keys, Whereabouts};
 const SOUGHT_TOGETHER: usize = 32;
 /// So few rows are listed even if they are most of their segment.
 const ALWAYS_LISTED: u64 = 4096;
+/// Besides its value. [`afford`](ballpark_memory::afford) allows for a few copies of both.
+const MEMORY_FOR_A_KEY: usize = 16;
 
 /// The rows that a search is for. Each must pass every test.
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +69,8 @@ pub(super) struct Room {
     pub rows: u64,
     /// Of their values.
     pub bytes: u64,
+    /// Whether rows are listed even if they are most of their segment.
+    pub lists_most: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +123,7 @@ struct Sieve {
     key_numbers: Option<KeyNumbers>,
     /// The rows and the bytes that are left.
     room: Option<(AtomicU64, AtomicU64)>,
+    lists_most: bool,
 }
 
 impl Sieve {
@@ -126,6 +131,10 @@ impl Sieve {
         let (mut whereabouts, mut key_filter, mut key_numbers) = (None, None, None);
         if let Some(keys) = &wanted.keys {
             let values = keys.values()?;
+            ballpark_memory::begin_work();
+            ballpark_memory::afford(
+                values.iter().map(shown_bytes).sum::<usize>() + values[0].len() * MEMORY_FOR_A_KEY,
+            )?;
             if keys.are_sought_by_position() {
                 whereabouts = Some(Whereabouts::of(keys, &values));
             } else {
@@ -134,15 +143,16 @@ impl Sieve {
             }
             key_numbers = Some(KeyNumbers::of(&values)?);
         }
+        let lists_most = room.is_some_and(|room| room.lists_most);
         let room = room.map(|room| (room.rows.into(), room.bytes.into()));
-        Ok(Self { wanted, whereabouts, key_filter, key_numbers, room })
+        Ok(Self { wanted, whereabouts, key_filter, key_numbers, room, lists_most })
     }
 
     /// The ascending ranges of a segment that are worth testing.
     fn candidates(&self, segment: &Segment) -> Result<Vec<Range<u32>>> {
         let info = segment.info();
         if let Some(places) = &self.wanted.places {
-            return Ok(places.of(segment.file_id()).iter().map(|&row| row..row + 1).collect());
+            return Ok(places.of(segment.file_id()).iter().map(|row| row..row + 1).collect());
         }
         match &self.whereabouts {
             Some(whereabouts) => segment.rows_of_each(&whereabouts.within(info).collect_vec()),
@@ -219,7 +229,7 @@ impl Sieve {
         }
         let id = segment.file_id();
         // A segment that loses most of its rows is better built again at once, than masked and then compacted.
-        let is_most = count > ALWAYS_LISTED.max(segment.live_rows() / 2);
+        let is_most = !self.lists_most && count > ALWAYS_LISTED.max(segment.live_rows() / 2);
         if self.room.as_ref().is_some_and(|(rows_left, _)| is_most || !take(rows_left, count)) {
             let (detail, rows, keys) = (Detail::Count, Vec::new(), Vec::new());
             return Ok(Some((Matches { segment: id, count, detail, rows, keys, bytes: 0 }, Vec::new())));

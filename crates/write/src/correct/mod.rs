@@ -9,6 +9,8 @@
 //! | most of the segment | left out of a new segment | in that segment |
 //! | all, of a DELETE | dropped with their segment | |
 //!
+//! While only one zone answers, most of a segment is masked like a few rows.
+//!
 //! A DELETE is made of the table's projections too, in the same entry, if they can tell which rows it is of.
 
 mod attempts;
@@ -27,7 +29,7 @@ use std::sync::Arc;
 use arrow::compute::concat_batches;
 use arrow::datatypes::{Schema, SchemaRef};
 use ballpark_catalog::{Deletion, Snapshot, Table};
-use ballpark_error::Result;
+use ballpark_error::{Code, Error, Result};
 use ballpark_node::until;
 use ballpark_plan::{CorrectionPlan, Rewrite};
 use ballpark_replication::Replication;
@@ -41,12 +43,15 @@ pub(crate) use self::jumps::Rule;
 pub use self::retention::NewestDays;
 use self::rewriting::rewrite_segments;
 use crate::Writes;
-use crate::amend::{Amendment, Basis, Detail, Search, Terms, may_get_rows_back, same_table};
+use crate::amend::{Amendment, Basis, Detail, Found, Search, Terms, may_get_rows_back, same_table};
+use crate::keys::KeyCheck;
 
 /// What else the same change does.
 #[derive(Default)]
-pub struct Besides {
+pub struct Besides<'a> {
     pub terms: Terms,
+    /// Of the rows that the terms publish.
+    pub keys: Option<KeyCheck<'a>>,
     /// What a retention went by. The rows are deleted only if that still holds.
     pub expired: Option<retention::Grounds>,
     /// Whether the client that asked is in reach. Nothing is examined or built while it is not.
@@ -56,8 +61,8 @@ pub struct Besides {
 pub type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// Returns how many rows matched, once the change is as safe as an acknowledged load.
-pub async fn correct(writes: &Writes, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
-    let Besides { mut terms, expired, has_client } = besides;
+pub async fn correct<'a>(writes: &'a Writes, plan: &'a CorrectionPlan, besides: Besides<'a>) -> Result<u64> {
+    let Besides { mut terms, keys, expired, has_client } = besides;
     terms.forgets_files |= plan.forgets_files;
     // A TRUNCATE or a whole replacement begins the table afresh. A DELETE of all its rows does not.
     terms.drops_tombstones = terms.forgets_files;
@@ -67,7 +72,7 @@ pub async fn correct(writes: &Writes, plan: &CorrectionPlan, besides: Besides) -
     let projections = projections.filter_map(|(name, it)| Some((name, plan.for_projection(it)?)));
     let mut correcting = Correcting {
         rewrite: &plan.rewrite,
-        amendment: Amendment::new(writes, &plan.table, terms),
+        amendment: Amendment::new(writes, &plan.table, terms).checking(keys),
         search: Search::by_condition(plan)?,
         is_built: false,
         projections: projections
@@ -75,6 +80,7 @@ pub async fn correct(writes: &Writes, plan: &CorrectionPlan, besides: Besides) -
             .collect::<Result<_>>()?,
         expired,
     };
+    correcting.amendment.mind(correcting.search.minds());
     let outcome = correcting.run(has_client).await;
     correcting.amendment.clear_away().await;
     outcome
@@ -121,6 +127,10 @@ impl Correcting<'_> {
             if !while_in_reach!(has_client, self.prepare(&basis))? {
                 continue;
             }
+            // Building is how a coordinator finds out that a zone is down.
+            if self.amendment.delivery().fleet().is_down_to_one_zone() && self.spare_other_rows()? {
+                continue;
+            }
             let rows = self.search.count();
             if let Some(grounds) = &mut self.expired
                 && (rows == 0 || !grounds.catch_up(&basis, &self.amendment).await?)
@@ -148,6 +158,16 @@ impl Correcting<'_> {
                 return Ok(done.rows);
             }
         }
+    }
+
+    /// For while new files lie in one zone only. The rows that stay must not be lost with it, so they are not built again, and a
+    /// retention, which nobody waits for, does not even mask their segments. Returns whether the search must look again.
+    fn spare_other_rows(&mut self) -> Result<bool> {
+        if self.expired.is_some() && !self.search.found().values().all(Found::is_all) {
+            let message = "a retention deletes only whole segments while only one zone answers";
+            return Err(Error::transient(Code::TooFewCopies, message));
+        }
+        Ok(self.search.list_most())
     }
 
     /// Brings the search up to the basis, and the amendment up to the search. It may be dropped and called again.

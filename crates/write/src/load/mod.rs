@@ -51,6 +51,7 @@ pub(crate) use self::replace::replace_table;
 pub use self::request::LoadRequest;
 use crate::Writes;
 use crate::access::{Caller, Writer};
+use crate::backup::Backup;
 use crate::keys::{FewKeys, KeyCheck};
 use crate::transaction::OpenDrafts;
 
@@ -115,7 +116,14 @@ impl Writes {
                 .or(snapshot.tables.get(&request.table).map(|it| &it.schema));
             request.schema = upsert.stored_columns(&request.schema, columns)?;
         }
-        let table = request.definition(&snapshot, former)?;
+        let mut table = request.definition(&snapshot, former)?;
+        // A table that was given its primary key later may have no shard key.
+        if id.starts_with(Backup::LOAD_ID)
+            && request.shard_key.is_none()
+            && !snapshot.tables.contains_key(&request.table)
+        {
+            table.shard_key = None;
+        }
         if request.files.is_empty()
             && request.staging.is_none()
             && !snapshot.tables.contains_key(&request.table)
@@ -175,6 +183,8 @@ impl Writes {
             let maker = request.writer.as_ref().filter(|_| table_id.is_none_or(|id| id == NO_TABLE));
             let owner =
                 maker.filter(|_| request.staging.is_none()).and_then(|it| it.as_owner(&table.name, NO_TABLE));
+            // It may have to wait for a long writer of its table, and loads of other tables must not.
+            drop(turn);
             let landed = loop {
                 let identity = &Identity { keys_checked_at: keys.catch_up().await?, ..identity.clone() };
                 let (delivery, refreshes, owner) = (&delivery, &carried.refreshes, &owner);

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use ballpark_catalog::{
-    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, View, is_staging, require_table_name,
-    staging_name, tombstones_name, tombstones_owner, tombstones_staging_key,
+    BackedUpAccess, MOST_NAME_BYTES, NO_TABLE, Origin, QUERY_HISTORY, SavedStatement, View, is_staging,
+    require_table_name, staging_name, tombstones_name, tombstones_owner, tombstones_staging_key,
 };
 use ballpark_cluster::{
     BackedUpTable, Backup, FormerLoads, Loaded, Publish, ReceiptsToRestore, ViewsToRestore,
@@ -206,6 +206,12 @@ async fn restore_from(
             }
         }
     }
+    let of_owner =
+        |it: &BackedUpTable| Some((tombstones_owner(&it.definition.name)?.to_owned(), it.segments.clone()));
+    let mut deleted_keys = BTreeMap::from_iter(tables.iter().filter_map(of_owner));
+    for table in &mut tables {
+        table.deleted_keys = deleted_keys.remove(&table.definition.name).unwrap_or_default();
+    }
     // A cluster makes this table for itself, within minutes of starting.
     let may_have_own = |name: &String| names.is_empty() && name == QUERY_HISTORY;
     // A feed may go on as soon as its table is there, so the keys that were deleted are staged before that.
@@ -245,14 +251,13 @@ async fn restore_from(
         );
     }
     progress.note(client, &identity).await?;
-    statements
-        .retain(|it| names.is_empty() || names.iter().any(|name| it.subject.name() == Some(name.as_str())));
+    statements.retain(|it| names.is_empty() || names.iter().any(|name| it.is_about(name)));
     for some in statements.chunks(STATEMENTS_AT_ONCE) {
         client.put(&["statements"], &some.to_vec()).await?;
     }
     let mut held = BTreeSet::new();
     if names.is_empty() && !views.is_empty() {
-        held = client.put(&["access", "placeholders"], &views).await?.json().await.map_err(Error::bug)?;
+        held = client.put(&["access", "placeholders"], &views).await?.json()?;
     }
     for table in &tables {
         let definition = &table.definition;
@@ -275,6 +280,7 @@ async fn restore_from(
         }
         if are_in.contains(&definition.name) {
             println!("An earlier run has restored {}.", printable_lines(&definition.name));
+            free_later_ids(client, &definition.name, &statements).await?;
             if owed.is_noted(client).await? {
                 restore_owner(client, table).await?;
                 if !has_retention(client, &definition.name).await? {
@@ -305,6 +311,7 @@ async fn restore_from(
                 let rows = thousands(rows.map_err(|error| error.during(&definition.name))?);
                 are_in.insert(definition.name.clone());
                 println!("Restored {rows} rows into {}.", printable_lines(&definition.name));
+                free_later_ids(client, &definition.name, &statements).await?;
                 restore_owner(client, table).await?;
                 restore_retention(client, table).await?;
             }
@@ -431,6 +438,14 @@ fn no_rows(schema: SchemaRef) -> Source {
     Source { schema, batches: Box::new(std::iter::empty()) }
 }
 
+/// Leaves a restored table's name only the ids of the backup's statements, in one step.
+async fn free_later_ids(client: &Client, table: &str, saved: &[SavedStatement]) -> Result<()> {
+    let Some(id) = client.sources(table, None).await?.table_id else { return Ok(()) };
+    let own = saved.iter().filter(|it| it.subject.name() == Some(table)).cloned();
+    let all = [SavedStatement::none_since_backup_of(table, id)].into_iter().chain(own).collect_vec();
+    client.put(&["statements"], &all).await.map(drop)
+}
+
 async fn restore_owner(client: &Client, table: &BackedUpTable) -> Result<()> {
     let Some(owner) = &table.owner else { return Ok(()) };
     client.put(&["access", "owners", &table.definition.name], owner).await.map(drop)
@@ -450,18 +465,23 @@ async fn restore_retention(client: &Client, table: &BackedUpTable) -> Result<()>
 }
 
 /// A backup may be made after the table has lost the rows of its counted day, and before its retention has seen that. To confirm
-/// the day then would confirm the last one before it that has rows, however far back.
+/// the day then would confirm the last one before it that has rows, however far back. An unconfirmed day is given only if no row
+/// precedes it, and then only holds the count back.
 async fn day_to_confirm<'a>(client: &Client, table: &'a BackedUpTable) -> Result<Option<&'a String>> {
     let definition = &table.definition;
-    let Some((day, column)) = table.newest_day.as_ref().zip(definition.time_column) else {
+    let day = table.newest_day.as_ref().or(table.unconfirmed_day.as_ref());
+    let Some((day, column)) = day.zip(definition.time_column) else {
         return Ok(table.newest_day.as_ref());
     };
     let days = format!("CAST({} AS DATE)", quoted(definition.schema.field(column).name()));
     let (name, date, gap) =
         (quoted(&definition.name), format!("DATE '{}'", day.replace('\'', "''")), table.max_gap());
-    let sql = format!(
-        "SELECT 1 FROM {name} WHERE {days} <= {date} HAVING MAX({days}) < {date} - INTERVAL '{gap} days'"
-    );
+    let sql = match table.newest_day {
+        Some(_) => format!(
+            "SELECT 1 FROM {name} WHERE {days} <= {date} HAVING MAX({days}) < {date} - INTERVAL '{gap} days'"
+        ),
+        None => format!("SELECT 1 FROM {name} WHERE {days} <= {date} LIMIT 1"),
+    };
     let is_stale =
         client.query(Query::new(sql)).try_fold(false, async |_, last| Ok(!last.rows.is_empty())).await?;
     Ok(Some(day).filter(|_| !is_stale))
@@ -471,9 +491,11 @@ async fn has_retention(client: &Client, name: &str) -> Result<bool> {
     Ok(list(client).await?.tables.iter().any(|it| it.definition.name == name && it.retention.is_some()))
 }
 
-/// Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.
+/// Two restores that race load the table once. Receipts and deleted keys that wait for another backup's rows stay apart.
 fn load_id_of(table: &BackedUpTable) -> String {
-    let identity = xxh3_64(format!("{:?}", (&table.definition.name, &table.receipts)).as_bytes());
+    let identity = xxh3_64(
+        format!("{:?}{}", (&table.definition.name, &table.receipts), table.deleted_keys.concat()).as_bytes(),
+    );
     format!("{} {identity:016x}", Backup::LOAD_ID)
 }
 
@@ -610,7 +632,7 @@ fn pieces_of(files: &BTreeMap<String, String>) -> Vec<BTreeMap<String, String>> 
 }
 
 async fn close_views(client: &Client, views: ViewsToRestore) -> Result<BTreeSet<String>> {
-    client.put(&["access", "views"], &views).await?.json().await.map_err(Error::bug)
+    client.put(&["access", "views"], &views).await?.json()
 }
 
 fn warn_closed(views: BTreeSet<String>, why: &str) {

@@ -55,6 +55,9 @@ pub async fn back_up(client: &Client, Options { place, keep_days, moved }: Optio
         let (earlier, earlier_file) = place.newest()?.unzip();
         files.require_still_alone()?;
         let mut backup = list(client).await?;
+        if let Some(doubt) = &backup.doubt {
+            return Err(Error::transient(Code::CatalogUnavailable, doubt));
+        }
         let ageing = Ageing::new(&backup, earlier.as_ref(), keep_days);
         let restores = std::mem::take(&mut backup.unfinished_restores);
         require_own_place(client, &place, (&backup, earlier.as_ref()), moved)?;
@@ -278,7 +281,7 @@ async fn have_workers_copy(
             ids: some.iter().map(|(id, _)| id.to_string()).collect(),
         };
         let reply = client.put(&["backup", &backup.snapshot.to_string()], &order).await?;
-        let mut failures: BTreeMap<String, Error> = reply.json().await.map_err(Error::bug)?;
+        let mut failures: BTreeMap<String, Error> = reply.json()?;
         bar.inc(some.len() as u64);
         let failure = |(id, table): &&(SegmentId, &String)| {
             Some((String::clone(table), failures.remove(&id.to_string())?))
