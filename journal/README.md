@@ -9,7 +9,7 @@ The work between `6cc3c335` and `0e8b08cc`, and some of the growth work before i
 - [Where the time goes](where-the-time-goes.md) has the main job's phases and requests beside the hardware's limits, on 400 machines and on 40.
 - [Tests that fail by chance](chance-failures.md) has the kinds that were found, and what found them.
 - [bugs/](bugs) has one file for each cause of a bug. Those named `in-*.md` list the early bugs of one part.
-- [checks/](checks) has the records of checks and of large runs, among them [the promises on one engine](checks/the-promises-on-one-engine.md) and [after its growth](checks/the-check-at-b78bbde8.md), [the last check](checks/the-last-check.md), [the targets](checks/the-targets.md), [the last timings](checks/the-last-timings.md), [the final figures](checks/the-final-figures.md), [earlier results](checks/results-up-to-73ddae8f.md), [a thousand workers with writes](checks/a-thousand-workers-with-writes.md), [the three sizes of the main job](checks/the-three-sizes.md) and [the earlier runs on separate machines](checks/runs-on-separate-machines.md) up to `a7f2f318`.
+- [checks/](checks) has the records of checks and of large runs, among them [the promises on one engine](checks/the-promises-on-one-engine.md) and [after its growth](checks/the-check-at-b78bbde8.md), [the last check](checks/the-last-check.md), [the fixes at the limits](checks/the-fixes-at-the-limits.md), [forty machines under faults](checks/forty-machines-under-faults.md), [the targets](checks/the-targets.md), [the last timings](checks/the-last-timings.md), [the final figures](checks/the-final-figures.md), [earlier results](checks/results-up-to-73ddae8f.md), [a thousand workers with writes](checks/a-thousand-workers-with-writes.md), [the three sizes of the main job](checks/the-three-sizes.md) and [the earlier runs on separate machines](checks/runs-on-separate-machines.md) up to `a7f2f318`.
 
 ## One engine
 

@@ -75,9 +75,9 @@ They are made only for a worker whose processor is found wanting.
 
 One run of the whole round's build, with no slow machine. Up to its overload it made **no spare and no stand-in**, and in the calm minute no node fell silent.
 But workers found a sound peer slow 4 times in that minute, and up to 49 times in others, since its tasks had been overtaken. In the calm minute each verdict lasted 2 to 5 s, and moved that worker's partitions meanwhile.
-The logs do not say whose tasks those were. One suspect is that a merging node reported holders that it had sent only hedges, which find them cold. It now reports only its readers, which was not tried on machines. Another is that three or four lost tasks are enough.
+The logs do not say whose tasks those were. One suspect is that a merging node reported holders that it had sent only hedges, which find them cold. It now reports only its readers, and [such verdicts go on](checks/forty-machines-under-faults.md). Another is that three or four lost tasks are enough.
 
-After every node had lost power, the cluster took 50 s to recover, where the release before took 28. The judge was suspected. That build also planned the headline's join at three times its cost, which is taken for the cause.
+After every node had lost power, the cluster took 50 s to recover, where the release before took 28. The judge was suspected. That build also planned the headline's join at three times its cost, but with that mended it still took 41 s, and [the judge is suspected again](bugs/half-the-answers-on-forty-machines.md).
 
 ## What is left
 

@@ -11,6 +11,8 @@ bounded only by the keys' range. The generator's keys have no gaps, so the guess
 
 **Fix.** Where the guess is over 1.4 times the table's sketch, the sketch decides (`values_of` in plan/online/naming.rs).
 
+On the same machines the headline then took 1.45 core-s. [Most of the other two gaps stayed](half-the-answers-on-forty-machines.md), so they have another cause too.
+
 **Test.** tests/defects/test_far_keys.py.
 
 **Cost.** The sketch is rough. So with such keys a list of over about two thirds of the values counts as a dimension.
