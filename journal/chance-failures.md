@@ -68,3 +68,4 @@ Those scenarios that run side by side have half the threads that they had. [A mo
 | The same, with that mended | Passed. Eleven waits used over half their limits. | 24.4 minutes |
 | The same, on a fresh machine | Passed. | 34.5 minutes with the build |
 | The fixes at the limits, merged | Failed in eight tests, none by chance. Seven showed faults of new fixes, and one required a loss that had been mended. Nine waits used over half their limits. | 27 minutes |
+| The same, with those mended and the last fixes | Passed. Nine waits used over half their limits. Two tests that are expected to fail passed, which those that race may. | 25 minutes |
