@@ -2,6 +2,7 @@
 //!
 //! - `demand`: every coordinator notes which projections its queries would have liked, and which they used.
 //! - `advisor`: from that and the budget, which projections to create and to drop. Pure.
+//! - `rebuilds`: how soon one that was emptied is built again. Pure.
 //! - `refresh`: taking pending rows into a projection, by a join and the steps of a load.
 //! - `join`, `lookup`: that join, where the partners are sharded by its keys.
 //! - `show`: SHOW PROJECTIONS.
@@ -13,6 +14,7 @@ mod advisor;
 mod demand;
 mod join;
 mod lookup;
+mod rebuilds;
 mod refresh;
 mod show;
 mod status;
@@ -36,6 +38,7 @@ use self::advisor::Advisor;
 pub(crate) use self::demand::Demand;
 pub use self::demand::routes;
 pub use self::join::routes as worker_routes;
+use self::rebuilds::Rebuilds;
 use self::refresh::pending_rows;
 pub use self::show::show;
 pub use self::status::{LayoutStatus, layouts};
@@ -260,10 +263,12 @@ impl Layouts {
 
     async fn catch_up_projections(&self, builds: bool) {
         let mut failures: HashMap<String, (u32, Instant)> = HashMap::new();
+        let mut rebuilds: HashMap<String, Rebuilds> = HashMap::new();
         loop {
             sleep(LOOK_EVERY).await;
             let snapshot = self.catalog.known();
             failures.retain(|name, _| snapshot.projections.contains_key(name));
+            rebuilds.retain(|name, _| snapshot.projections.contains_key(name));
             let workers = snapshot.workers.len() as u64;
             for projection in
                 snapshot.projections.values().filter(|it| !it.is_current() && it.broken_join.is_none())
@@ -272,7 +277,13 @@ impl Layouts {
                 if builds != is_being_built(projection, &snapshot) || Instant::now() < *next {
                     continue;
                 }
-                match self.take_step(&projection.name, (STEP_ROWS * workers) >> *failed).await {
+                let (earlier, began) = (rebuilds.entry(projection.name.clone()).or_default(), Instant::now());
+                if builds && !earlier.may_build(projection.stored.id, began) {
+                    continue;
+                }
+                let outcome = self.take_step(&projection.name, (STEP_ROWS * workers) >> *failed).await;
+                earlier.note_step(projection.stored.id, began, Instant::now());
+                match outcome {
                     Ok(()) => *failed = failed.saturating_sub(1),
                     Err(error) if error.code == Code::Conflict => {}
                     Err(error) => {
