@@ -1,6 +1,6 @@
 # The core on full disks, and with a full or slow catalog
 
-A model tester ran clusters of real processes for about 45 minutes, on four shared cores. It also tried the fixes of KA01, KA09, JS07,
+A model tester ran clusters of real processes for about 40 minutes, on four shared cores. It also tried the fixes of KA01, KA09, JS07,
 KD04 and KD05. The finds' tests are in tests/defects/test_core_under_strain.py.
 
 ## Finds
@@ -25,7 +25,7 @@ Intervals at stops held in 95% to 100% of each question's cells.
 |---|---|
 | 5 | Each node had a small disk. Any number of them ran out of bytes, or in one storm of inodes. |
 | 3 | etcd passed its quota, and was freed and disarmed, about every 15 s. |
-| 2 | The leader of etcd was stopped for 90% to 97% of the time. |
+| 2 | The leader of etcd was stopped for 91% to 98% of the time. |
 | 2 | There were two copies, and one slow worker beside another's fault. |
 | 2 | Workers had 200 or 260 MiB, shared their reads, and had their mapped files paged out twice a second. One self-join of 24 million rows failed with `out_of_memory`. |
 
@@ -36,6 +36,8 @@ Four of them also had growing partitions, projections, a dealt table, side files
 | Every kind of request | An earlier tester's recording checker, with a new seed, on etcd and on keys: 26 faults, 943 queries and 208 changes broke no rule. |
 | Disks that are all full | First askings of joins and windows were right, also with a worker down. Disks that loads had filled took loads again after a `DELETE` of whole segments. |
 | A full catalog | Queries, exports, backups, and a member or a worker on an empty disk all worked. So did the runbook. |
+| Long loads | One that a full catalog or full disks had ended was resumed, and counted once, with an id or without. |
+| Two zones, one of them full | Writes of rows were refused. After `grow`, `copies` or `retire`, the full zone alone still had every row. |
 | KA01 | About 25 forms of an upsert that reads its table lost no update, among them views, parameters, empty tables and one id at two coordinators. A slow one got in beside a feed. |
 | KA09 | Grouped totals, ties and exact-only plans were the same at each use. |
 | JS07 | After cuts of 3 to 30 s from etcd, between its members or from the workers, reads and writes were back within 1.3 s. |
@@ -48,4 +50,4 @@ Four of them also had growing partitions, projections, a dealt table, side files
 - By the code, a full catalog also stops sign-ins, and a worker that comes back at a new address.
 - Memory was bounded by `--memory` and paging out, and not by a cgroup. No p99 was measured for W50 or W51.
 - The leader of etcd was slowed by signals, and not by its disk.
-- The fixes of KD01 and KD02 were only read. KD03 is still open. Zones were not tried with full disks.
+- The fixes of KD01 and KD02 were only read. KD03 is still open.
