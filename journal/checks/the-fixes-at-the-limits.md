@@ -7,10 +7,10 @@ Model fixers took overload, cuts, memory and long writers, and the rest of the l
 
 | Tester | Finds | Open |
 |---|---|---|
-| The core, in `242eba6c` | KG01 to KG07 | Part of KG05 |
+| [The core](the-core-on-full-disks.md), in `242eba6c` | KG01 to KG07 | Part of KG05 |
 | [Cut clients and sign-in](cut-clients-and-sign-in.md), in `242eba6c` | KH01 to KH15 | Part of KH07 |
 | [The operator's tools](the-operators-tools-after-the-first-fixes.md), in `242eba6c` | KI01 to KI15 | Parts of KI02, KI14 and KI15 |
-| The fixes of SQL | KJ01 to KJ06 | KJ04. The fix of JU10 caused four, and was undone. |
+| [The fixes of writers, pairs and capitals](writers-pairs-and-capitals.md) | KJ01 to KJ06 | KJ04. The fix of JU10 caused four, and was undone. |
 | [The fixes of restores, `sync` and links](fixes-of-restores-syncs-and-links.md) | KK01 to KK06 | KK06; KK04, a regression |
 | [The fixes of background work, zones and cuts](fixes-of-background-work-zones-and-cuts.md) | KL01 and KL03 to KL06; KL02 from reading | KL04, a regression |
 
